@@ -37,7 +37,7 @@ func (p *pipeline) getErasedPosition() uint64 {
 // listErasureBlockers names a copy that has outlasted a whole base.
 func (p *pipeline) listErasureBlockers() []string {
 	if r := &p.erasure; r.hasCaughtUp && r.cleanPosition < r.previousBasePosition && !p.progress.format.GetRules().CopiesNoErasableValues {
-		return []string{"the end of repeated or abandoned transactions, or format 4"}
+		return []string{"repeated or abandoned transactions of format 3"}
 	}
 	return nil
 }

@@ -182,6 +182,9 @@ func (b *reportBuilder) addObservation(o observation, now time.Time) {
 		if first.PendingChangeCount > 0 && last.PendingChangeCount > 0 {
 			b.addProblem(KindPendingChange, last.Name, "it waits for updated orderers, of this company or of another approver", name)
 		}
+		if last.NeedsFormatToErase {
+			b.addProblem(KindRetention, last.Name, "it is closed, and completes no purge until your company approves format 4; see docs/upgrade.md", name)
+		}
 		for _, blocker := range last.HoldBlockers {
 			b.addProblem(KindRetention, last.Name, "old versions are kept for "+blocker+", which is unreachable, or whose smaller collection waits for a member's update", name)
 		}

@@ -97,6 +97,8 @@ type CollectionStatus struct {
 	RetentionBlockers []string `json:"retention_blockers,omitempty"`
 	// HoldBlockers names the members for which an orderer's log keeps all versions, since a member of a dependent has not started it.
 	HoldBlockers []string `json:"hold_blockers,omitempty"`
+	// NeedsFormatToErase is set at an orderer if the collection allows purges, but is closed in a format that then erases nothing.
+	NeedsFormatToErase bool `json:"needs_format_to_erase,omitempty"`
 	// ErasedPosition is the one through which this node's store holds no block, and so nothing that a purge there has removed.
 	ErasedPosition uint64 `json:"erased_position,omitempty"`
 	// ClockSkewSeconds is how far the collection's timestamps are ahead of an orderer's clock, if that exceeds the limit.

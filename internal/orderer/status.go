@@ -52,6 +52,7 @@ func (l *collectionLog) getStatus() node.CollectionStatus {
 		IsClosed:           l.history.delivered.IsClosed(),
 		IsClosing:          l.isClosing(),
 		RemovedMembers:     l.listRemovedMembers(),
+		NeedsFormatToErase: l.allowsPurges() && l.history.delivered.IsClosed() && !l.history.delivered.GetRules().RetainsAfterClosure,
 		ErasedPosition:     l.erasure.erasedPosition,
 		AddedMembers:       l.listAddedMembers(),
 		FirstHeight:        l.store.firstHeight,

@@ -134,8 +134,10 @@ func TestPurgeCompletesInClosedCollection(t *testing.T) {
 					s.ChangeMembership(collection, change)
 					s.awaitMembershipChange(collection, change)
 				}
+				needsFormat := func() bool { return s.getStatus(firstCluster.Orderer(0), collection).NeedsFormatToErase }
+				s.requireTrue(needsFormat() == (format == ledger.Format3), "the status reports a missing format: %t", needsFormat())
 				s.GetOperator(1).ApproveFormat()
-				s.runUntil("the updates", s.GetOperator(1).IsIdle)
+				s.runUntil("the format", func() bool { return s.GetOperator(1).IsIdle() && !needsFormat() })
 				padding := bytes.Repeat([]byte("p"), ledger.MaxKeyBytes)
 				s.runUntilErased(firstCluster.Executor(0), collection, purgePosition, func() {
 					for range 4 {
@@ -144,5 +146,27 @@ func TestPurgeCompletesInClosedCollection(t *testing.T) {
 				})
 			})
 		})
+	}
+}
+
+// The other members have no retention of the log, which no longer matters.
+func TestOrderersOfRemovedMemberDeleteBlocks(t *testing.T) {
+	t.Parallel()
+	require.SkipIfShort(t)
+	s := newScenario(t, 0, sim.NewTopology(1, 0, 0, 0, "a+b+c"))
+	collection := s.FindCollection("a+b+c")
+	s.startNodes()
+	s.retainLogs(1)
+	c := s.allowPurges(collection)
+	s.awaitReceipt(s.submitAdd(1, collection, 0))
+	purgePosition := c.applyOperations(collection, "purge", contract.NewPurge([]byte("patient")))
+	for _, change := range []*ledger.MembershipChange{newRemoval(2, 3), newClosure(1)} {
+		s.ChangeMembership(collection, change)
+		s.awaitMembershipChange(collection, change)
+	}
+	for count := 0; s.getStatus(firstCluster.Orderer(0), collection).ErasedPosition < purgePosition; count++ {
+		s.requireTrue(count < 10*prunableHeight, "the orderer's status is %+v", s.getStatus(firstCluster.Orderer(0), collection))
+		c.sendDraft(collection, c.newDraft("advance", newRead(0, bytes.Repeat([]byte("p"), ledger.MaxKeyBytes))))
+		s.runFor(50 * time.Millisecond)
 	}
 }

@@ -7,7 +7,7 @@
 **Cause.** The earliest position did not move in a closed collection.
 
 **Fix.** It moves in format 4. The horizon is part of the signed state, so format 3 cannot change. But a closed log has one member, whose own approval takes it to format 4.
-That also completes the purges of collections that v0.3.0 closed.
+That also completes the purges of collections that v0.3.0 closed. Until then, `cordon status` reports the collection.
 
 **Cost.** A closed collection with a retention now loses its history after that retention, like an open one. Its current records stay.
 
