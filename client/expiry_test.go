@@ -59,3 +59,24 @@ func TestFaultyOrdererDoesNotMoveExpiry(t *testing.T) {
 		}
 	}
 }
+
+// The orderers' reports give the first copy an expiry in the past. The block that answers it corrects them.
+func TestMemberWithSlowClocksSubmitsToIdleCollection(t *testing.T) {
+	const name = "a+b+c+d"
+	runLedgerWith(t, ledger.CurrentFormat, []string{"a", name}, func(_ *testing.T, l *simulatedLedger) {
+		c, put := l.openClient(), Transaction{Collection: name, Operations: []Operation{Put("key", nil)}}
+		l.requireApplied(c, put)
+		l.runLocked(func() {
+			for _, n := range l.world.Nodes {
+				if n.ID.Cluster().Company == 1 {
+					n.Host.SetClockOffset(-time.Hour)
+				}
+			}
+		})
+		for _, idleTime := range []time.Duration{time.Second, maxExpiryLead + time.Minute, 2 * DefaultKeyLease} {
+			time.Sleep(idleTime)
+			l.requireApplied(c, put)
+		}
+		l.requireApplied(c, newPayment("", 0))
+	})
+}
