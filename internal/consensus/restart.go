@@ -41,10 +41,15 @@ func isRestartCertificate(votes *wire.Votes) bool {
 }
 
 func (c *Committee) verifyRestartCertificate(directory *ledger.Directory, ballot Ballot, votes *wire.Votes) error {
-	if c.countSeats() > 1 || ballot.Kind != kindFinalize || ballot.Term != uint64(c.Epoch)<<epochShift|restartTermNumber {
+	company, isAlone := c.Members[0], c.countSeats() == 1
+	// Only the company that leaves has the closure and the restart in its directory, so no partner accepts its signature.
+	if closure := c.collection.FindSoleClosure(); !isAlone && closure != nil && c.precedesRestart() {
+		company, isAlone = closure.Approvers[0], true
+	}
+	if !isAlone || ballot.Kind != kindFinalize || ballot.Term != uint64(c.Epoch)<<epochShift|restartTermNumber {
 		return errors.New("an authority can certify only a restart of a log that its company orders alone")
 	}
-	if !directory.FindCompany(c.Members[0]).Authority.Verify(ballot.Frame(c.collection.ID), votes.Signatures[0].GetSignature()) {
+	if !directory.FindCompany(company).Authority.Verify(ballot.Frame(c.collection.ID), votes.Signatures[0].GetSignature()) {
 		return errors.New("restart has an invalid signature of the authority")
 	}
 	return nil

@@ -118,3 +118,22 @@ func TestRestartsThatIgnoreEachOtherUseDifferentPositions(t *testing.T) {
 		t.Errorf("restarts a minute apart start %d positions apart, expected 60 million", distance)
 	}
 }
+
+// A partner's directory has neither the closure nor the restart of the member that leaves.
+func TestOnlyLeavingMemberAcceptsItsRestartOfSharedCollection(t *testing.T) {
+	for _, test := range []struct{ hasClosure, hasRestart bool }{{true, true}, {true, false}, {false, true}} {
+		f := newFixture(2)
+		closure := (&ledger.MembershipChange{Approvers: []ledger.CompanyID{f.member.GetID()}, Closes: true}).EncodeChange(f.collection.ID, nil)
+		header := require.Value(f.directory.NewRestartHeader(f.getGenesis(), consensus.GetRestartTerm(f.getGenesis()), &wire.SignedChange{Change: wire.Encode(closure)}, 0, time.Unix(1, 0)))
+		if test.hasClosure {
+			f.collection.Approvals = []*ledger.Approval{{Change: header.Change}}
+		}
+		if test.hasRestart {
+			f.collection.Restarts = header.Restarts
+		}
+		certificate := consensus.SignRestartCertificate(require.Value(f.directory.Suite.NewSigner(f.member.AuthoritySeed)), header)
+		if _, err := f.committee.VerifyBlockCertificate(f.directory, header, certificate); (err == nil) != (test.hasClosure && test.hasRestart) {
+			t.Errorf("%+v: the error is %v", test, err)
+		}
+	}
+}

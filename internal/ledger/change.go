@@ -21,6 +21,8 @@ type Change struct {
 	membership *MembershipChange
 	retention  *wire.VersionRetention
 	addition   *Addition
+	// isInRestart is set in the change of a restart's block.
+	isInRestart bool
 }
 
 // ParseChange decodes a copy of a change.
@@ -158,6 +160,10 @@ func setConfiguration(fields *wire.Header, parent *Header, change *Change) {
 		// A later rotation may overtake a removal. The removed members never got that key either.
 		fields.KeyEpoch, fields.FormatVersion = max(change.KeyEpoch, parent.KeyEpoch), max(change.FormatVersion, parent.FormatVersion)
 	case change.Seat != nil:
+		if change.isInRestart {
+			// Only a header of format 3 or later lists restarts.
+			fields.FormatVersion = max(parent.FormatVersion, Format3.Encode())
+		}
 		fields.SeatVersions = parent.listSeatVersions()
 		if index := parent.findSeatIndex(CompanyID(change.Seat.Company)); index >= 0 {
 			fields.SeatVersions[index] = &wire.SeatVersion{Revision: change.Seat.Revision, Generation: change.Seat.Generation}

@@ -76,7 +76,7 @@ func (h *Header) HasEarlierOutcomes() bool {
 // deriveFormatStart returns the FormatStartLogSeconds of a child of parent. change may be nil.
 // Only the change to format 3 sets it, because later formats store their outcomes in the same way.
 func deriveFormatStart(fields *wire.Header, parent *Header, change *Change) uint64 {
-	if change != nil && change.GetFormat() == Format3 && parent.GetFormat() < Format3 {
+	if change != nil && (change.GetFormat() == Format3 || change.isInRestart) && parent.GetFormat() < Format3 {
 		return uint64((fields.TimestampNs + fields.LogTimeOffsetNs) / int64(time.Second))
 	}
 	return parent.FormatStartLogSeconds

@@ -57,6 +57,9 @@ func (p Parameters) buildHeader(parent *Header, fields *wire.Header, delta *wire
 	if err != nil {
 		panic(fmt.Sprintf("decode the change of a new header: %v", err))
 	}
+	if change != nil {
+		change.isInRestart = len(restarts) > len(parent.Restarts)
+	}
 	setConfiguration(fields, parent, change)
 	clock := &wire.ClockExtension{}
 	fields.ClockEra, fields.LogTimeOffsetNs, clock.LogTimeDebtNs = deriveClock(parent, fields.TimestampNs)
@@ -131,7 +134,9 @@ func decodeHeader(collection *Collection, encoded []byte) (_ *Header, err error)
 	for _, id := range header.AddedDependencies {
 		header.Dependencies = append(header.Dependencies, CollectionID(id))
 	}
-	header.Change, err = parseCarriedChange(&header.Header)
+	if header.Change, err = parseCarriedChange(&header.Header); header.Change != nil {
+		header.Change.isInRestart = header.IsRestart()
+	}
 	return header, err
 }
 

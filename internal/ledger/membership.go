@@ -127,7 +127,8 @@ func deriveMembership(parent *Header, change *Change) *wire.Membership {
 			Company: addition.Seat.Company, KeyEpoch: change.KeyEpoch, Height: parent.Height + 1, Position: parent.GetLastPosition(),
 		})
 	case m.Closes:
-		derived.Closed, derived.ClosedForAll = true, 2*len(m.Approvers) >= len(parent.ListMembers())
+		// A restart may follow a block that the other members' log has passed.
+		derived.Closed, derived.ClosedForAll = true, !change.isInRestart && 2*len(m.Approvers) >= len(parent.ListMembers())
 	default:
 		derived.RemovedMembers = encodeCompanies(slices.DeleteFunc(parent.listSeatOwners(), m.HasApprover))
 		slices.Sort(derived.RemovedMembers)
@@ -203,6 +204,19 @@ func (h *Header) ListOrderingMembers(owner CompanyID) []CompanyID {
 func (h *Header) IsReadableBy(members []CompanyID) bool {
 	return !h.IsClosed() && !slices.ContainsFunc(members, h.HasRemoved)
 }
+
+// FindSoleClosure returns the closure that the directory's company has approved without any other approver, or nil.
+func (c *Collection) FindSoleClosure() *MembershipChange {
+	for _, change := range c.ListMembershipChanges() {
+		if change.isSoleClosure() {
+			return change
+		}
+	}
+	return nil
+}
+
+// isSoleClosure accepts a nil change.
+func (m *MembershipChange) isSoleClosure() bool { return m != nil && m.Closes && len(m.Approvers) == 1 }
 
 // ListMembershipChanges returns those that the directory's company has approved, whether or not the log has them.
 func (c *Collection) ListMembershipChanges() (changes []*MembershipChange) {

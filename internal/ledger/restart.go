@@ -11,7 +11,7 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// A restart continues a private or closed collection from an earlier block after a disaster. The blocks that followed that one are
+// A restart continues a private or closed collection, or closes a shared one, from an earlier block after a disaster. The blocks that followed that one are
 // abandoned. Their heights are used again, and their positions never are. See docs/internals/restore.md, "Restarts".
 const (
 	// MaxRestartCount bounds the size of a header.
@@ -109,12 +109,13 @@ func (h *Header) GetParentPosition() uint64 {
 	return h.FirstPosition - 1
 }
 
-// NewRestartHeader returns the empty block of term that continues the log after parent, and ends its epoch with seatChange.
+// NewRestartHeader returns the empty block of term that continues the log after parent, and ends its epoch with change.
+// That replaces the only seat or, if other members order parent, closes the collection without them.
 // usedPosition is the highest position that the caller knows of. The next position is congruent to the Unix time in
 // microseconds, which separates two restarts that know nothing of each other.
-func (p Parameters) NewRestartHeader(parent *Header, term uint64, seatChange *wire.SignedChange, usedPosition uint64, now time.Time) (*Header, error) {
-	if !parent.GetRules().HasRestarts || len(parent.Restarts) >= MaxRestartCount {
-		return nil, fmt.Errorf("block %d has format %d and follows %d restarts; a restart needs format 3 and fewer than %d earlier ones",
+func (p Parameters) NewRestartHeader(parent *Header, term uint64, change *wire.SignedChange, usedPosition uint64, now time.Time) (*Header, error) {
+	if parent.GetFormat() < Format2 || len(parent.Restarts) >= MaxRestartCount {
+		return nil, fmt.Errorf("block %d has format %d and follows %d restarts; a restart needs at least format 2 and fewer than %d earlier ones",
 			parent.Height, parent.GetFormat(), len(parent.Restarts), MaxRestartCount)
 	}
 	restart := &wire.Restart{Collection: parent.Collection, Height: parent.Height, LastPosition: parent.GetLastPosition()}
@@ -124,7 +125,7 @@ func (p Parameters) NewRestartHeader(parent *Header, term uint64, seatChange *wi
 		return nil, fmt.Errorf("earlier restarts have used up the positions: the next one, %d, exceeds %d", restart.NextPosition, uint64(maxRestartPosition))
 	}
 	fields := &wire.Header{
-		Term: term, SignedChange: seatChange, TimestampNs: parent.TimestampNs + 1,
+		Term: term, SignedChange: change, TimestampNs: parent.TimestampNs + 1,
 		DependencyHeights: parent.DependencyHeights, DependencyPositions: parent.DependencyPositions,
 	}
 	if parent.Height == 0 {
@@ -141,9 +142,10 @@ func checkRestarts(header, parent *Header) error {
 	if header.IsRestart() {
 		isEmpty := header.CountBytes()+header.CountTransactions() == 0
 		replacesOnlySeat := header.Change != nil && header.Change.Seat != nil && parent.HasOneSeat()
-		if !parent.GetRules().HasRestarts || !replacesOnlySeat || !isEmpty ||
+		closesAlone := header.Change.GetMembership().isSoleClosure() && !parent.HasOneSeat()
+		if parent.GetFormat() < Format2 || !replacesOnlySeat && !closesAlone || !isEmpty ||
 			header.FirstPosition < parent.GetLastPosition()+minSkippedPositions {
-			return fmt.Errorf("restart in block %d is not an empty block that skips positions and replaces the only seat", header.Height)
+			return fmt.Errorf("restart in block %d is not an empty block that skips positions, and replaces the only seat or closes the collection alone", header.Height)
 		}
 		expected = append(slices.Clip(expected), &wire.Restart{
 			Collection: header.Collection, Height: parent.Height, LastPosition: parent.GetLastPosition(), NextPosition: header.FirstPosition,

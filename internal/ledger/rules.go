@@ -37,7 +37,7 @@ type Rules struct {
 	ChargesWork bool
 	// HasTimedCheckpoints: blocks that the filters have held for CheckpointTimeout cause a checkpoint.
 	HasTimedCheckpoints bool
-	// HasRestarts: the authority of a private collection may continue its log after this block, at a higher position.
+	// HasRestarts: the authority of a private collection may continue its log in this block, at a higher position.
 	HasRestarts bool
 	// HasLogRetention: orderers may delete the blocks before this one, so every voter must cope with that.
 	HasLogRetention bool

@@ -72,8 +72,15 @@ func (r *rewinder) restartLog(self ledger.NodeID, block *wire.Block) error {
 	}
 	// Nobody has voted in the epoch after the restart, and the orderer's configuration keeps it from voting in earlier ones.
 	r.batch.Set(r.buildKey(keyVotingRecord), 0, wire.Encode(&wire.VotingRecord{Term: consensus.FirstTerm}))
-	if kept.Height+1 < header.Height || int(header.Change.Seat.Shard) != self.Cluster().Shard {
+	if kept.Height+1 < header.Height {
 		return nil
+	}
+	seatShard := header.Change.Seat.GetShard()
+	if header.Change.Seat == nil {
+		seatShard, err = r.findSeatShard(kept, self.Cluster().Company)
+	}
+	if err != nil || int(seatShard) != self.Cluster().Shard {
+		return err
 	}
 	r.batch.Set(r.buildBlockKey(header), versionBlockContent, wire.Encode(&wire.StoredBlock{Header: header.Encoded}))
 	r.batch.Set(r.buildBlockKey(header), versionBlockCertificate, wire.Encode(block.Certificate))

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
@@ -32,14 +33,19 @@ func ReportCollection(store kv.Store, directory *ledger.Directory, self ledger.N
 			return nil, err
 		}
 	}
-	if report.Checkpoints, err = s.sampleCheckpoints(tip.Height); err != nil || !tip.HasOneSeat() {
-		return report, err
+	if report.Checkpoints, err = s.sampleCheckpoints(tip.Height); err != nil {
+		return nil, err
+	}
+	// A shared log restarts only with a closure, whose plan also needs the reports of the dependents.
+	if !tip.HasOneSeat() && !slices.ContainsFunc(directory.Collections, func(c *ledger.Collection) bool { return c.FindSoleClosure() != nil }) {
+		return report, nil
 	}
 	record := &wire.VotingRecord{}
 	found, err := s.readOptional(keyVotingRecord, record)
 	report.HasVotes = found && !record.Recovering && !record.Copied && (record.Voter == 0 || ledger.NodeID(record.Voter) == self)
-	return report, errors.Join(err, s.reportVectorBase(report, tip), s.reportSeat(report, tip, self.Cluster().Company),
-		s.reportRequiredHeights(report, tip), s.reportPendingHeights(report))
+	seatShard, seatErr := s.findSeatShard(tip, self.Cluster().Company)
+	report.SeatShard = seatShard
+	return report, errors.Join(err, seatErr, s.reportVectorBase(report, tip), s.reportRequiredHeights(report, tip), s.reportPendingHeights(report))
 }
 
 // readCompleteTip returns the last delivered block, or an error if an earlier one is missing.
@@ -110,30 +116,35 @@ func (s *logStore) reportVectorBase(report *wire.CollectionReport, tip *ledger.H
 		return nil
 	}
 	height, _ := tip.GetVectorBase()
+	if height < s.collection.GetFirstHeight() {
+		return nil // The directory has the join block.
+	}
 	header, headerErr := s.read(s.buildKey(keyCommit), height)
 	attestations, err := s.readAttestations(height)
 	report.VectorBase = &wire.Delivery{Header: header, Attestations: attestations}
 	return errors.Join(headerErr, err)
 }
 
-func (s *logStore) reportSeat(report *wire.CollectionReport, tip *ledger.Header, company ledger.CompanyID) error {
+// findSeatShard returns the shard that has the seat of company after tip.
+func (s *logStore) findSeatShard(tip *ledger.Header, company ledger.CompanyID) (uint32, error) {
 	for epoch := consensus.GetNextEpoch(tip); epoch > consensus.GetFirstEpoch(s.collection); epoch-- {
 		end, _, err := s.readEpochEnd(epoch-1, tip.Height)
 		if end == nil {
-			return errors.Join(err, fmt.Errorf("the store lacks the end of epoch %d", epoch-1))
+			return 0, errors.Join(err, fmt.Errorf("the store lacks the end of epoch %d", epoch-1))
 		}
 		if seat := end.Change.Seat; ledger.CompanyID(seat.GetCompany()) == company {
-			report.SeatShard = seat.Shard
-			return nil
+			return seat.Shard, nil
 		}
 	}
-	report.SeatShard = uint32(s.collection.FindFirstSeat(company).Cluster.Shard)
-	return nil
+	return uint32(s.collection.FindFirstSeat(company).Cluster.Shard), nil
 }
 
 func (s *logStore) reportRequiredHeights(report *wire.CollectionReport, tip *ledger.Header) (err error) {
 	heights := make([]uint64, s.parameters.ShardCount)
 	report.RequiredHeights, heights[report.SeatShard] = heights, tip.Height
+	if !tip.HasOneSeat() {
+		return nil // The voters of a shared collection hold every shard's batches.
+	}
 	maxCount := uint64(maxScannedHeaders)
 	if s.collection.LogRetention != nil {
 		maxCount = ledger.BatchLifetimeBlocks / 2 // The machine may be deleting earlier ones.

@@ -278,7 +278,8 @@ type CollectionReport struct {
 	Checkpoints []*StableCheckpoint `protobuf:"bytes,6,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	// The shard that has the company's seat after that block.
 	SeatShard uint32 `protobuf:"varint,7,opt,name=seat_shard,json=seatShard,proto3" json:"seat_shard,omitempty"`
-	// By shard of a private collection, a height after which the seat can supply that shard with every block through height.
+	// An open shared collection has this and the next three fields only once the company has closed some collection alone.
+	// By shard, a height after which the seat can supply that shard with every block through height.
 	RequiredHeights []uint64 `protobuf:"varint,8,rep,packed,name=required_heights,json=requiredHeights,proto3" json:"required_heights,omitempty"`
 	// As required_heights, but through every stored block, whether or not it is committed.
 	PendingHeights []uint64 `protobuf:"varint,9,rep,packed,name=pending_heights,json=pendingHeights,proto3" json:"pending_heights,omitempty"`

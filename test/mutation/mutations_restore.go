@@ -6,7 +6,7 @@ func init() {
 		disable("Restore: a quorum of voters", plan, "len(voters) < quorumSize"),
 		disable("Restore: every pending batch", plan, "len(cluster.selectWitnesses()) < quorumSize"),
 		disable("Restore: a complete block", plan, "p.orderers.selectShard(shard).getMaxHeight() < height"),
-		disable("Restore: only a private collection", certificate, "c.countSeats() > 1"),
+		disable("Restore: only a private collection", certificate, "!isAlone || ballot.Kind != kindFinalize"),
 		disable("Restore: no vote in an earlier epoch", certificate, "c.Genesis.Restarts.GetPosition() < c.collection.Restarts.GetPosition()"),
 		{"Restore: votes name the restart", certificate, "c.Genesis.Restarts.ComputeSigningID(c.collection.ID)", "c.collection.ID"},
 		disable("Restore: no proposed restart", "internal/consensus/proposal.go", "e.Header.IsRestart()"),

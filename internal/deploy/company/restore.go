@@ -59,7 +59,7 @@ func (d *Directory) PlanRestore(reportPaths, skippedNames []string) (plans []*re
 	if len(problems) > 0 {
 		return nil, errors.Join(problems...)
 	}
-	return plans, nil
+	return plans, restoreplan.PlanClosures(member.Directory, plans)
 }
 
 // listImportedShards returns the shards whose genesis may have records. A recovered directory lacks the roots.
@@ -171,15 +171,17 @@ func (d *Directory) authorizeRestart(member *provision.Member, plan *restoreplan
 	if err != nil {
 		return nil, err
 	}
-	seat := ledger.BuildSeat(member.Manifest, plan.SeatShard)
-	if seat.Generation < plan.Tip.GetGeneration(member.GetID()) {
-		return nil, errors.New("the company directory predates the replacement of an orderer; run \"cordon company recover\" first")
+	change, err := buildRestartChange(member, plan)
+	if err != nil {
+		return nil, err
 	}
-	seat.Revision = member.GetSeat(plan.Collection).Revision + 1
-	for _, version := range plan.Tip.SeatVersions {
-		seat.Revision = max(seat.Revision, version.Revision+1)
+	if !plan.Tip.GetRules().HasRestarts && !plan.Collection.GetApprovedFormat().GetRules().HasRestarts {
+		return nil, fmt.Errorf("block %d has format %d, and a restart needs the company's approval of format 3", plan.Tip.Height, plan.Tip.GetFormat())
 	}
-	change, agreement := &wire.Change{Collection: uint64(plan.Collection.ID), Seat: seat}, &d.state.Collections[plan.Collection.Name].Agreement
+	if !plan.Tip.GetRules().HasRestarts || !plan.Tip.HasOneSeat() {
+		d.warnings = append(d.warnings, fmt.Sprintf("version 0.3.0 cannot read the restart of collection %q, so no node can return to it", plan.Collection.Name))
+	}
+	agreement := &d.state.Collections[plan.Collection.Name].Agreement
 	signed := &wire.SignedChange{Change: wire.Encode(change)}
 	signed.Signatures = [][]byte{authority.Sign(plan.Collection.FrameChange(signed.Change))}
 	usedPosition := max(plan.Tip.GetLastPosition(), ledger.Restarts(agreement.Restarts).GetPosition())
@@ -192,6 +194,22 @@ func (d *Directory) authorizeRestart(member *provision.Member, plan *restoreplan
 	}
 	agreement.Restarts = header.Restarts
 	return &wire.Block{Header: header.Encoded, Certificate: consensus.SignRestartCertificate(authority, header)}, d.ApproveChanges(change)
+}
+
+// buildRestartChange returns the change with which the restart of plan ends its epoch.
+func buildRestartChange(member *provision.Member, plan *restoreplan.Plan) (*wire.Change, error) {
+	if !plan.Tip.HasOneSeat() {
+		return plan.Collection.FindSoleClosure().EncodeChange(plan.Collection.ID, nil), nil
+	}
+	seat := ledger.BuildSeat(member.Manifest, plan.SeatShard)
+	if seat.Generation < plan.Tip.GetGeneration(member.GetID()) {
+		return nil, errors.New("the company directory predates the replacement of an orderer; run \"cordon company recover\" first")
+	}
+	seat.Revision = member.GetSeat(plan.Collection).Revision + 1
+	for _, version := range plan.Tip.SeatVersions {
+		seat.Revision = max(seat.Revision, version.Revision+1)
+	}
+	return &wire.Change{Collection: uint64(plan.Collection.ID), Seat: seat}, nil
 }
 
 // retireAllCertificates uses the time as the generation, which also exceeds those that a lost copy of the directory has issued.

@@ -31,6 +31,10 @@ func (p *Plan) describeLog(hasNoCaveat bool) string {
 		return "it is closed, and all of its records are recovered. Submit the revocations again"
 	case p.Tip.IsClosed():
 		return "it is closed. Submit the revocations again"
+	case isShared && p.NeedsRestart:
+		return fmt.Sprintf("this company's copy is closed after position %d, and lacks any later write", position)
+	case p.closureObstacle != "":
+		return fmt.Sprintf("the stores reach position %d, which precedes its closure. It may not answer until a further restore, %s", position, p.closureObstacle)
 	case isShared && slices.ContainsFunc(p.Collection.ListMembershipChanges(), func(m *ledger.MembershipChange) bool { return m.Closes }):
 		return fmt.Sprintf("the stores reach position %d, which precedes its closure. It may not answer again, but \"cordon backup export\" reads it", position)
 	case p.NeedsRestart && p.ReportedPosition > position:

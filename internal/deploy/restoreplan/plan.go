@@ -27,6 +27,8 @@ type Plan struct {
 	ImportedShards []int
 
 	orderers, executors sourceList
+	// closureObstacle says why PlanClosures has planned no restart for a closure that needs one.
+	closureObstacle string
 }
 
 // Build returns the plan of collection. directory must have no restarts, since a restore may supersede an unfinished one.
@@ -46,10 +48,16 @@ func Build(directory *ledger.Directory, collection *ledger.Collection, reports [
 		p.Tip, p.SeatShard = p.orderers[index].tip, int(p.orderers[index].SeatShard)
 	}
 	p.NeedsRestart = p.Tip.HasOneSeat() && !p.excludesLoss(2*directory.OrdererFaults+1)
-	for shard := range directory.ShardCount {
+	return p, p.selectCheckpoints(directory.ShardCount)
+}
+
+// selectCheckpoints sets Checkpoints for Tip, and returns an error unless every shard can resume from its own.
+func (p *Plan) selectCheckpoints(shardCount int) error {
+	p.Checkpoints = nil
+	for shard := range shardCount {
 		p.Checkpoints = append(p.Checkpoints, p.selectCheckpoint(shard))
 	}
-	return p, cmp.Or(p.checkHorizons(), p.checkBases())
+	return cmp.Or(p.checkHorizons(), p.checkBases())
 }
 
 // checkHorizons requires that the retention has deleted no block that a shard must fetch or execute again.
@@ -165,7 +173,7 @@ func (p *Plan) BuildNodePlan(node ledger.NodeID, restart *wire.Block) *wire.Coll
 	}
 	for _, s := range tier {
 		if s.isSurvivor && s.node == node {
-			if plan.MinHeight = min(s.Height, neededHeight); s.HasVotes && restart == nil {
+			if plan.MinHeight = min(s.Height, neededHeight); s.HasVotes && restart == nil && p.Tip.HasOneSeat() {
 				plan.MaxStoredHeight = &s.StoredHeight
 			}
 		}

@@ -61,6 +61,9 @@ func listSources(directory *ledger.Directory, collection *ledger.Collection, rep
 	return sources, cmp.Or(sources.checkOneLog(), sources.selectRole(ledger.RoleOrderer).reconcileClaims())
 }
 
+// namesSeat reports whether an orderer has reported its seat, votes and vector. For an open shared collection, it usually has not.
+func (s *source) namesSeat() bool { return len(s.RequiredHeights) > 0 }
+
 func (s *source) verifyOrdererReport(directory *ledger.Directory, collection *ledger.Collection) (err error) {
 	verifyHeader := func(encoded []byte, attestations []*wire.Signature) (*ledger.Header, error) {
 		header, err := directory.ParseHeader(collection, encoded)
@@ -75,8 +78,11 @@ func (s *source) verifyOrdererReport(directory *ledger.Directory, collection *le
 		}
 	}
 	// A restart repeats the vector of its parent.
-	if !s.tip.HasVector() && len(s.RequiredHeights) > 0 {
-		base, err := verifyHeader(s.VectorBase.GetHeader(), s.VectorBase.GetAttestations())
+	if !s.tip.HasVector() && s.namesSeat() {
+		base := ledger.NewGenesisHeader(collection)
+		if s.VectorBase != nil {
+			base, err = verifyHeader(s.VectorBase.Header, s.VectorBase.Attestations)
+		}
 		if err == nil {
 			err = s.tip.ResolveVector(base)
 		}
@@ -85,7 +91,7 @@ func (s *source) verifyOrdererReport(directory *ledger.Directory, collection *le
 		}
 	}
 	hasEveryShard := len(s.RequiredHeights) == directory.ShardCount && len(s.PendingHeights) == directory.ShardCount && int(s.SeatShard) < directory.ShardCount
-	if s.tip.Height != s.Height || s.tip.GetLastPosition() != s.Position || s.tip.HasOneSeat() && !hasEveryShard {
+	if s.tip.Height != s.Height || s.tip.GetLastPosition() != s.Position || (s.tip.HasOneSeat() || s.namesSeat()) && !hasEveryShard {
 		return errors.New("the report's numbers do not match its header")
 	}
 	for _, proof := range s.Checkpoints {
@@ -118,7 +124,7 @@ func (l sourceList) checkOneLog() error {
 func (l sourceList) reconcileClaims() error {
 	for _, s := range l {
 		for _, other := range l {
-			if consensus.GetNextEpoch(s.tip) == consensus.GetNextEpoch(other.tip) && s.SeatShard != other.SeatShard {
+			if s.namesSeat() && other.namesSeat() && consensus.GetNextEpoch(s.tip) == consensus.GetNextEpoch(other.tip) && s.SeatShard != other.SeatShard {
 				return fmt.Errorf("%s and %s name different seats for one epoch; omit the report of the faulty orderer", s.path, other.path)
 			}
 			for shard := 0; s.Height == other.Height && shard < min(len(s.RequiredHeights), len(other.RequiredHeights)); shard++ {

@@ -1,0 +1,86 @@
+package restoreplan
+
+import (
+	"fmt"
+	"slices"
+
+	"pinegate.example/cordon/internal/ledger"
+)
+
+// Voters that have lost their voting records need another member as a witness. A company that closes a collection alone has
+// none, so its voters can never order that closure. A restart then carries it.
+
+// maxUnanimousMemberCount is the largest committee whose every quorum includes each member.
+const maxUnanimousMemberCount = 3
+
+// PlanClosures gives a restart to each of plans whose approved closure needs one, unless a dependent may have read a later block.
+func PlanClosures(directory *ledger.Directory, plans []*Plan) error {
+	quorumSize := 2*directory.OrdererFaults + 1
+	for _, p := range plans {
+		if p.Tip.HasOneSeat() {
+			continue
+		}
+		// NeedsRestart is set if an unfinished restore has already ended the voters' epoch.
+		if p.Collection.FindSoleClosure() == nil || !p.NeedsRestart && p.countVotersWithRecords() >= quorumSize {
+			if p.NeedsRestart {
+				return fmt.Errorf("collection %q was restarted after its closure; add the report of a store that has that closure", p.Collection.Name)
+			}
+			continue
+		}
+		seat := p.findSeatSource()
+		if p.closureObstacle = "which needs new reports of the stopped orderers"; seat != nil {
+			p.closureObstacle = findLaterReader(directory, plans, seat.tip, quorumSize)
+		}
+		if p.closureObstacle != "" {
+			if p.NeedsRestart {
+				return fmt.Errorf("collection %q needs the restart of an unfinished restore, %s", p.Collection.Name, p.closureObstacle)
+			}
+			continue
+		}
+		p.Tip, p.SeatShard, p.NeedsRestart = seat.tip, int(seat.SeatShard), true
+		if err := p.selectCheckpoints(directory.ShardCount); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findSeatSource returns the longest store of an orderer whose own cluster has the seat, or nil.
+func (p *Plan) findSeatSource() *source {
+	if index := slices.IndexFunc(p.orderers, (*source).hasSeat); index >= 0 {
+		return p.orderers[index]
+	}
+	return nil
+}
+
+func (s *source) hasSeat() bool { return s.namesSeat() && int(s.SeatShard) == s.node.Cluster().Shard }
+
+func (p *Plan) countVotersWithRecords() int {
+	return len(slices.DeleteFunc(p.orderers.selectWitnesses(), func(s *source) bool { return !s.hasSeat() }))
+}
+
+// findLaterReader returns a clause about a dependent that may name a block after tip, or "". A restart uses those heights again.
+func findLaterReader(directory *ledger.Directory, plans []*Plan, tip *ledger.Header, quorumSize int) string {
+	id := ledger.CollectionID(tip.Collection)
+	for _, dependent := range directory.Collections {
+		if !slices.Contains(dependent.Supersets, id) || dependent.IsAbandoned {
+			continue
+		}
+		index := slices.IndexFunc(plans, func(p *Plan) bool { return p.Collection.ID == dependent.ID })
+		if index < 0 {
+			return fmt.Sprintf("which must include its dependent %s", dependent.Name)
+		}
+		last := plans[index].Tip
+		if !last.HasOneSeat() {
+			// The partners cannot have committed a block without this company's votes, which its recovered voters have stored.
+			if len(last.ListMembers()) > maxUnanimousMemberCount || plans[index].countVotersWithRecords() < quorumSize {
+				return fmt.Sprintf("which needs reports from after its dependent %s has recovered or, with over three members, was closed", dependent.Name)
+			}
+			last = plans[index].findSeatSource().tip
+		}
+		if entry, found := last.FindDependency(id); found && last.DependencyHeights[entry] > tip.Height {
+			return fmt.Sprintf("which needs a store with block %d, since its dependent %s has read that", last.DependencyHeights[entry], dependent.Name)
+		}
+	}
+	return ""
+}
