@@ -43,11 +43,24 @@ func (c *Collection) IsLargerThan(members []CompanyID) bool {
 	return isStrictSubset(members, c.listSeatOwners())
 }
 
-// listMemberSets returns the members with which c started, and those that remained after each removal that the directory knows.
+// findJoinChange returns the change that added the directory's company, or nil. A client has only that company's approval of it.
+func (c *Collection) findJoinChange() *Change {
+	if c.JoinBlock != nil {
+		return c.JoinBlock.Change
+	}
+	for _, approval := range c.Approvals {
+		if approval.addition != nil && approval.addition.GetCompany() == approval.Company {
+			return approval.Change
+		}
+	}
+	return nil
+}
+
+// listMemberSets returns the founders of c, the members that added the directory's company, and those that remained after each later removal.
 func (c *Collection) listMemberSets() [][]CompanyID {
 	sets := [][]CompanyID{c.listFounders()}
-	if c.JoinBlock != nil && len(c.JoinBlock.Membership.GetRemovedMembers()) > 0 {
-		sets = append(sets, c.JoinBlock.Change.addition.Approvers)
+	if join := c.findJoinChange(); join != nil {
+		sets = append(sets, join.addition.Approvers)
 	}
 	for _, change := range c.ListMembershipChanges() {
 		if !change.Closes {
@@ -103,7 +116,10 @@ func (c *Collection) HasApprovedDependency(id CollectionID) bool {
 
 // HasRemoved reports whether company was removed before the directory's company joined, or that company has approved its removal.
 func (c *Collection) HasRemoved(company CompanyID) bool {
-	return c.JoinBlock != nil && c.JoinBlock.HasRemoved(company) || c.HasMember(company) &&
+	if join := c.findJoinChange(); join != nil && c.FindLaterMember(company).GetKeyEpoch() < join.KeyEpoch && !slices.Contains(join.addition.Approvers, company) {
+		return slices.Contains(c.listSeatOwners(), company)
+	}
+	return c.HasMember(company) &&
 		slices.ContainsFunc(c.ListMembershipChanges(), func(change *MembershipChange) bool { return !change.Closes && change.Omits(c, company) })
 }
 

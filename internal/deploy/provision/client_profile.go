@@ -132,9 +132,16 @@ func (m *Member) buildProfile(
 func (m *Member) encodeClientDirectory(collections []*ledger.Collection) *wire.Directory {
 	directory := proto.CloneOf(m.encodeDirectory(collections, false))
 	directory.LastRefusedKey, directory.LogRetentions = nil, nil
-	directory.Delegations, directory.Restarts = nil, nil
-	// With these and the join points, a client finds the same members and supersets as the nodes.
+	// A client of v0.3.0 cannot parse a join block of format 4. The company's approval of its own addition names the same members.
+	directory.Delegations, directory.Restarts, directory.JoinPoints = nil, nil, nil
 	directory.Approvals = m.listMembershipApprovals(collections)
+	for _, collection := range collections {
+		for _, approval := range collection.Approvals {
+			if addition := approval.GetAddition(); addition != nil && addition.GetCompany() == m.GetID() {
+				directory.Approvals = append(directory.Approvals, approval.Encode())
+			}
+		}
+	}
 	for _, company := range directory.Companies {
 		company.CertificateGenerations = slices.DeleteFunc(company.CertificateGenerations, func(entry *wire.CertificateGeneration) bool {
 			return ledger.NodeID(entry.Node).Role() != ledger.RoleOrderer

@@ -185,13 +185,13 @@ func checkSecretsKept(current, changes *wire.NodeConfig, directory *ledger.Direc
 	return nil
 }
 
-// extractExecutorApprovals returns the approvals of an executor's update, and leaves only those of format changes in it.
+// extractExecutorApprovals returns the approvals of an executor's update, and leaves only the signed ones of formats, removals and closures in it.
 func extractExecutorApprovals(update *wire.NodeUpdate) (approvals []*wire.ChangeApproval) {
 	if directory := update.Config.GetDirectory(); directory != nil && ledger.NodeID(update.Config.Node).Role() == ledger.RoleExecutor {
 		approvals = directory.Approvals
 		directory.Approvals = slices.DeleteFunc(slices.Clone(approvals), func(approval *wire.ChangeApproval) bool {
 			change, _ := ledger.ParseChange(approval.GetChange()) // checkApprovedKeys reports an error.
-			return !change.IsFormatChange()
+			return !change.IsFormatChange() && (change.GetMembership() == nil || len(approval.Signature) == 0)
 		})
 	}
 	return approvals

@@ -5,11 +5,14 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"pinegate.example/cordon/internal/audit"
+	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer"
 	"pinegate.example/cordon/internal/require"
@@ -105,6 +108,20 @@ func TestAddedMemberExecutesReadsAfterReplacingAMember(t *testing.T) {
 		s.requireApplied(s.submitCopy(5, orders, all))
 		s.requireAuditPasses(5, orders, s.GetOperator(5).Member.Directory)
 	})
+}
+
+// A client of v0.3.0 refuses a profile with a header or a change of format 4.
+func TestProfileOfAddedMemberHasOnlyContentOfFormat3(t *testing.T) {
+	s := startSingleNodeTiers(t, ledger.Format4, "a+b+c", "c+d")
+	all, o := s.FindCollection("a+b+c"), s.GetOperator(4)
+	s.removeAllBut(all, 1, 2)
+	s.joinCollection(all, 4)
+	encoded := require.Value(o.Member.BuildClientProfile(o.Environment, provision.ClientSpec{Name: "reader"}, provisiontest.GetUnusedAddress)).Directory
+	collection := require.Value(ledger.NewDirectory(encoded, o.Environment.Suite)).FindCollection(all.ID)
+	s.requireTrue(len(encoded.JoinPoints) == 0 && !slices.ContainsFunc(collection.Approvals, func(a *ledger.Approval) bool { return a.GetFormat() > ledger.Format3 }),
+		"the profile has a join block, or an approval of format 4")
+	remaining := slices.DeleteFunc([]ledger.CompanyID{1, 2, 3, 4}, func(company ledger.CompanyID) bool { return !collection.HasRemainingMember(company) })
+	s.requireTrue(slices.Equal(remaining, []ledger.CompanyID{1, 2, 4}), "the profile has the remaining members %v, expected a, b and d", remaining)
 }
 
 // startWithLostEntry removes d from all, lets orders read a later block of it, and returns once d has joined orders.

@@ -8,6 +8,8 @@
 
 **Fix.** The members that remain after each removal also define supersets. Executors and clients get the approvals of the removals for that. Members approve such a dependency from format 4, since v0.3.0 refuses a configuration with that approval.
 
+**Failed attempt.** The simulator passed while real executors waited for good: `cordon node apply` stripped those approvals from their updates (`TestExecutorKeepsOnlySignedChangesOfFormatsAndMembers`).
+
 **Rejected.** Using only the current members would narrow the supersets at a later addition, and stored approvals would become invalid.
 
 **Cost.** It needs format 4 and new profiles.
