@@ -86,7 +86,7 @@ func (p Parameters) ParseHashedBatch(collection *Collection, encoded []byte, dig
 			return nil, errors.New("submission belongs in another cluster's batch or another section")
 		}
 		if hasStepsPrefix(encoded) {
-			submission.decodeExtraSteps()
+			submission.ExtraSteps = submission.decodeExtraSteps()
 		}
 		if batch.addSubmission(submission); len(batch.Minimums) > collection.getMaxMinimumCount() {
 			return nil, fmt.Errorf("batch has minimum positions for over %d collections", collection.getMaxMinimumCount())

@@ -109,6 +109,8 @@ type Rules struct {
 	// AllowsWideTransactions: a transaction may have MaxKeysPerTransaction keys. A call finds one in a bounded number of
 	// steps, and a condition on metadata reads no value.
 	AllowsWideTransactions bool
+	// RequiresStepsPrefix: voters refuse a block with a batch for which OmitsStepsPrefix holds.
+	RequiresStepsPrefix bool
 	// StagesValues: a client may store the large values of a cross-shard transaction on their shards beforehand.
 	StagesValues bool
 

@@ -20,6 +20,7 @@ func buildFormat4Rules() Rules {
 	rules.CopiesNoErasableValues = true
 
 	// Budgets.
+	rules.RequiresStepsPrefix = true
 
 	// Contracts.
 	rules.AttestsOnlyCommonState = true

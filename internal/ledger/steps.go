@@ -35,12 +35,23 @@ func hasStepsPrefix(encodedBatch []byte) bool {
 	return bytes.HasPrefix(encodedBatch, []byte(stepsPrefix))
 }
 
-// decodeExtraSteps sets s.ExtraSteps within MaxDeclaredSteps. A malformed extension declares none.
-func (s *Submission) decodeExtraSteps() {
+// prefixGraceSeconds is the log time after the change to format 3 in which an honest origin may not have delivered that change.
+const prefixGraceSeconds = 3600
+
+// OmitsStepsPrefix reports whether the batch, in a child of parent, deprives a submission of the steps that it declares.
+// No honest origin of any release forms such a batch, and its calls would be answered without running.
+func (b *Batch) OmitsStepsPrefix(parent *Header) bool {
+	isRequired := parent.GetRules().DeclaresSteps && (parent.FormatStartLogSeconds == 0 || parent.GetLogSeconds() > parent.FormatStartLogSeconds+prefixGraceSeconds)
+	return isRequired && !hasStepsPrefix(b.Encoded) && slices.ContainsFunc(b.Submissions, func(s *Submission) bool { return s.decodeExtraSteps() > 0 })
+}
+
+// decodeExtraSteps returns the value of s.ExtraSteps, within MaxDeclaredSteps. A malformed extension declares none.
+func (s *Submission) decodeExtraSteps() uint32 {
 	var extension wire.EnvelopeExtension
-	if extension.UnmarshalVTUnsafe(s.Envelope.ProtoReflect().GetUnknown()) == nil {
-		s.ExtraSteps = min(extension.ExtraSteps, MaxDeclaredSteps/s.Envelope.TransactionCount)
+	if extension.UnmarshalVTUnsafe(s.Envelope.ProtoReflect().GetUnknown()) != nil {
+		return 0
 	}
+	return min(extension.ExtraSteps, MaxDeclaredSteps/s.Envelope.TransactionCount)
 }
 
 func (s *Submission) computeStepBytes() uint32 {

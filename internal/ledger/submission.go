@@ -113,7 +113,7 @@ func ParseSubmission(collection *Collection, encoded []byte) (*Submission, error
 	if err := submission.decodeFields(collection, encoded); err != nil {
 		return nil, err
 	}
-	submission.decodeExtraSteps()
+	submission.ExtraSteps = submission.decodeExtraSteps()
 	return submission, nil
 }
 

@@ -82,6 +82,9 @@ func (c *blockChecker) checkContent(block *consensus.Block, ancestors chain) err
 		if err := c.checkBody(batch, ancestors.tip); err != nil {
 			return fmt.Errorf("block %d: %w", header.Height, err)
 		}
+		if header.GetRules().RequiresStepsPrefix && batch.OmitsStepsPrefix(ancestors.tip) {
+			return fmt.Errorf("block %d has a batch that does not count its declared steps", header.Height)
+		}
 		summaries = append(summaries, &batch.BatchSummary)
 	}
 	if len(summaries) > ledger.MaxBatchesPerBlock {

@@ -205,6 +205,7 @@ func (m *Mempool) NoteCommitted(block *consensus.Block) {
 	m.shardPool.removeFinished(m.buildChain(header, nil))
 	if m.pool != nil {
 		m.reportSlowRelays(block.Batches)
+		m.pool.complainAboutOmittedSteps(block)
 		m.pool.noteCommitted(header, len(digests.Digests)/len(ledger.Hash{}))
 	}
 }

@@ -140,7 +140,7 @@ func (p *pool) addOffer(received offer) (missingDigests []byte) {
 		if e == nil {
 			// An honest sender may be in another epoch or know other keys, so a failed check is not reported.
 			if !ancestors.isWorthKeeping(&batch.BatchSummary) || p.usageByAccount[owner].hasReached(senderQuota) ||
-				p.checkBody(batch, ancestors.tip) != nil {
+				p.checkBody(batch, ancestors.tip) != nil || batch.OmitsStepsPrefix(ancestors.tip) {
 				continue
 			}
 			e = &entry{BatchSummary: &batch.BatchSummary, body: batch, account: owner}

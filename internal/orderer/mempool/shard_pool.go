@@ -91,7 +91,7 @@ func (p *shardPool) addOffer(received offer) (missingDigests []byte) {
 	var unverified []*ledger.Batch
 	for _, batch := range received.batches {
 		isAcceptable := batch.Origin == origin && !batch.IsRecovery && p.isRemote(&batch.BatchSummary) &&
-			ancestors.isWorthKeeping(&batch.BatchSummary)
+			ancestors.isWorthKeeping(&batch.BatchSummary) && !batch.OmitsStepsPrefix(ancestors.tip)
 		if isAcceptable && p.heldByDigest[batch.Digest] == nil && !p.usageByOrigin[origin].hasReached(originQuota) &&
 			(origin == p.Self || p.credits[origin.Index()].spendBytes(batch, p.env.Now())) {
 			held := &heldBatch{Batch: batch, isAccepted: origin == p.Self || p.isExempt(batch)}
