@@ -162,6 +162,10 @@ func (d *daemon) runWithStore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// The conversion of format 1 leaves its records in the files of such tables, where no retention would erase them.
+	if err := backups.store.RewriteExcisedTables(ctx); err != nil && ctx.Err() == nil {
+		return errors.Join(err, backups.store.Close())
+	}
 	err = d.runHost(hostContext, backups.store, map[string]http.Handler{"POST " + backupPath: backups})
 	if damage := context.Cause(hostContext); errors.Is(damage, kv.ErrCorrupt) {
 		err = errors.Join(damage, err)

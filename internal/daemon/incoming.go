@@ -18,7 +18,7 @@ import (
 // GetIncomingPath returns the directory by which an update asserts that the node has never run
 // collection, and passes an executor its genesis. It is in the data directory, so that a lost disk loses the assertion too.
 func GetIncomingPath(dataDirectory string, collection ledger.CollectionID) string {
-	return filepath.Join(dataDirectory, fmt.Sprintf("incoming-%016x", uint64(collection)))
+	return filepath.Join(dataDirectory, records.FormatImportName(uint64(collection)))
 }
 
 // installIncoming moves the initial state of new collections into store. Each assertion is
@@ -68,6 +68,10 @@ func (d *daemon) installImport(store *records.Store, id uint64, cause error) err
 func (d *daemon) installGenesis(store *records.Store, collection *ledger.Collection, path string) error {
 	// A crash may have left part of the artifact after it was installed.
 	if _, isInstalled, err := store.GetGenesisRoot(uint64(collection.ID)); err != nil || isInstalled {
+		return err
+	}
+	// A fetched base has replaced the genesis, whose records may be purged by now.
+	if base, err := store.ReadBase(uint64(collection.ID)); err != nil || base != nil {
 		return err
 	}
 	artifact, err := keyring.OpenGenesis(d.config, collection, path)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"pinegate.example/cordon/internal/storage/batchlog"
 	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
 	"pinegate.example/cordon/internal/storage/records"
@@ -112,4 +113,28 @@ func (d *daemon) shrinkKeptStore(path string, salvage []fs.FileInfo) {
 		return
 	}
 	d.logger.Warn("deleted the index and the salvaged segments of a corrupt store", "path", path, "free_bytes", freeBytes)
+}
+
+// unlinkKeptSegment precedes the rewrite of a damaged segment. If the free space is below twice the size of the store, it deletes
+// the links to that file in the copies that earlier repairs have kept. Each repaired segment would otherwise take its space twice.
+// The rewrite keeps every intact body that those copies name. A quarantined store may name others, and keeps its link.
+func (d *daemon) unlinkKeptSegment(segment uint32) {
+	directory := resolveLinkTarget(d.config.DataDirectory)
+	infos := listEntries(directory)
+	index := slices.IndexFunc(infos, func(info fs.FileInfo) bool {
+		name, _ := files.ParseDiskName(info.Name())
+		number, isSegment := batchlog.ParseSegmentName(name)
+		return isSegment && number == segment
+	})
+	freeBytes, err := measureFreeBytes(directory)
+	if index < 0 || err != nil || freeBytes >= 2*sumSizes(infos) {
+		return
+	}
+	for _, keptPath := range listKeptStores(directory) {
+		path := filepath.Join(keptPath, infos[index].Name())
+		if kept, err := os.Stat(path); err == nil && os.SameFile(kept, infos[index]) && pebblekv.IsBackup(keptPath) {
+			d.logger.Warn("deleting the kept copy of a damaged segment", "path", path, "free_bytes", freeBytes)
+			_ = os.Remove(path) // The rewrite reports a lack of space.
+		}
+	}
 }

@@ -100,12 +100,25 @@ func (d *daemon) finishRestart() error {
 	if err := finishMountedReplacement(d.config.DataDirectory, formatInnerQuarantinePath(d.config.DataDirectory)); err != nil {
 		return err
 	}
+	if err := removeUnfinishedStores(resolveLinkTarget(d.config.DataDirectory)); err != nil {
+		return err
+	}
 	cause, isRestarted := os.LookupEnv(corruptionVariable)
 	if !isRestarted {
 		return nil
 	}
 	d.releaseReserves(repairReserveName, records.HistoryReserveName)
 	return errors.Join(os.Unsetenv(corruptionVariable), d.quarantineStore(errors.New(cause)))
+}
+
+// removeUnfinishedStores deletes what a killed restore or repair has staged for directory. No retention would erase those records.
+func removeUnfinishedStores(directory string) (err error) {
+	for _, path := range []string{durable.GetStagingPath(directory), durable.GetStagingPath(filepath.Join(directory, successorName))} {
+		if !durable.IsAbsent(path) {
+			err = errors.Join(err, os.RemoveAll(path), durable.SyncPath(filepath.Dir(path)))
+		}
+	}
+	return err
 }
 
 // findOwnExecutable returns a path that, on Linux, survives the deletion or upgrade of the binary.
@@ -130,7 +143,10 @@ func (d *daemon) repairStore(cause error) error {
 			d.repairedGenesisTables = append(d.repairedGenesisTables, file)
 		}
 	} else if segment, found := batchlog.FindDamagedSegment(cause); found {
-		discard = func(store kv.Store) error { return orderer.RepairSegment(store, d.directory, segment) }
+		discard = func(store kv.Store) error {
+			d.unlinkKeptSegment(segment)
+			return orderer.RepairSegment(store, d.directory, segment)
+		}
 		if isExempt = !slices.Contains(d.repairedSegments, segment); isExempt {
 			d.repairedSegments = append(d.repairedSegments, segment)
 		}

@@ -84,14 +84,23 @@ func (p *pipeline) dropSalvage() {
 	var isUnfinished bool
 	p.runJob(func() (err error) {
 		store, id := p.worker.store, uint64(p.worker.collection.ID)
-		isUnfinished, err = store.DropSalvagedSegment(id, height)
+		isUnfinished, err = store.DropSalvagedSegment(id, height, p.worker.isErasableAfterRestore)
 		return errors.Join(err, store.DropSalvagedSnapshots(id))
 	}, func() {
 		if isUnfinished && p.salvageHeight == height {
 			p.salvageHeight = 0
 			p.dropSalvage()
 		}
+		p.maintainer.startIfNeeded()
 	})
+}
+
+// isErasableAfterRestore reports whether a restore has abandoned the block of record, and a base makes its deletion due.
+func (w *worker) isErasableAfterRestore(record []byte) bool {
+	var block wire.BlockRecord
+	var header wire.Header
+	return w.getBase() != nil && block.UnmarshalVTUnsafe(record) == nil && header.UnmarshalVTUnsafe(block.Header) == nil &&
+		w.collection.Restarts.ExcludesState(header.Height, header.FirstPosition-1)
 }
 
 // dropStateBefore deletes the bundles, snapshots and expired records that neither the checkpoint at height nor a later block needs.

@@ -1,8 +1,14 @@
 package orderer
 
-import "pinegate.example/cordon/internal/wire"
+import (
+	"time"
 
-// erasureProgress tells through which position an orderer's segments hold no body of a log. It starts at zero with each process.
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// erasureProgress tells through which position an orderer's segments hold no body of a log. Each start derives it again.
 type erasureProgress struct {
 	// The records of the blocks through prunedPosition are durably deleted. unsweptCount of them were after the last sweep began.
 	prunedPosition, unsweptCount uint64
@@ -11,7 +17,59 @@ type erasureProgress struct {
 	markedSegmentCount int
 	// The positions through which the last sweep, and the one before it, could see every pruned body.
 	sweptPosition, previousSweptPosition uint64
-	erasedPosition                       uint64
+	// No segment has a body through segmentsErasedPosition, and no file at all through erasedPosition.
+	segmentsErasedPosition, erasedPosition uint64
+	isRewriting                            bool
+}
+
+// keyDatabaseRewritten is empty. It is present once no file of the database holds a block of format 1 that the log has pruned.
+const keyDatabaseRewritten = 'n'
+
+const rewritePollPeriod = time.Second
+
+// sweepsPerErasure sweeps take a pruned body from unmarked to erased.
+const sweepsPerErasure = 3
+
+// resumeErasure makes up for the sweeps that an earlier run may have owed.
+func (l *collectionLog) resumeErasure() {
+	if prunedEnd := min(l.store.firstHeight, l.store.horizon); prunedEnd > l.collection.GetFirstHeight() {
+		l.erasure.prunedPosition, l.dueSweepCount = l.findPositionBefore(prunedEnd), sweepsPerErasure
+	}
+}
+
+// publishErasure reports what the sweeps have erased. Version 0.1.0 stored whole blocks in the database, whose files
+// keep deleted entries. Every purge follows those blocks, so the database is rewritten once, after the last is pruned.
+func (l *collectionLog) publishErasure() {
+	e, key := &l.erasure, l.store.buildKey(keyDatabaseRewritten)
+	if e.isRewriting || e.segmentsErasedPosition == e.erasedPosition {
+		return
+	}
+	if _, isRewritten, _ := l.disk.GetRecord(key, 0); isRewritten || l.collection.Format != ledger.Format1 {
+		e.erasedPosition = e.segmentsErasedPosition
+		return
+	}
+	if first := l.readHeaderFields(l.store.firstHeight); ledger.DecodeFormat(first.GetFormatVersion()) == ledger.Format1 {
+		return
+	}
+	e.isRewriting = true
+	l.store.Sync(func() {
+		isFinished := l.records.StartRewrite()
+		var timer node.Timer
+		timer = l.env.NewTimer(func() {
+			switch hasEnded, err := isFinished(); {
+			case !hasEnded:
+				timer.Reset(rewritePollPeriod)
+			case err != nil:
+				e.isRewriting = false
+				l.env.Logger().Error("cannot erase the blocks of v0.1.0; the next sweep tries again", "collection", l.collection.Name, "cause", err)
+			default:
+				e.isRewriting = false
+				l.disk.SetRecord(key, 0, nil)
+				l.publishErasure()
+			}
+		})
+		timer.Reset(0)
+	})
 }
 
 // allowsPurges reports whether every pruned body of the log must leave the disk, however full its segment is.
@@ -24,14 +82,19 @@ func (l *collectionLog) needsErasure() bool {
 	return l.allowsPurges() && l.erasure.unsweptCount*sweepRatio > l.history.delivered.Height-l.store.firstHeight
 }
 
-// findPositionBefore returns the last position before a stored block, or zero if its header cannot be read.
-func (l *collectionLog) findPositionBefore(height uint64) uint64 {
-	var header wire.Header
+// readHeaderFields returns the header of a stored block, or nil if it cannot be read.
+func (l *collectionLog) readHeaderFields(height uint64) *wire.Header {
+	header := &wire.Header{}
 	encoded, found, err := l.disk.GetRecord(l.store.buildKey(keyCommit), height)
 	if err != nil || !found || header.UnmarshalVT(encoded) != nil {
-		return 0
+		return nil
 	}
-	return header.FirstPosition - 1
+	return header
+}
+
+// findPositionBefore returns the last position before a stored block, or zero if its header cannot be read.
+func (l *collectionLog) findPositionBefore(height uint64) uint64 {
+	return max(l.readHeaderFields(height).GetFirstPosition(), 1) - 1
 }
 
 // noteSweep runs before a sweep scans the first closedCount of segmentCount segments. The last ones may still have unwritten bodies.

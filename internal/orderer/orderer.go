@@ -35,8 +35,10 @@ type Orderer struct {
 
 	// unsweptBlockCount blocks were pruned since the last segmentSweep began. isSegmentSparse is that sweep's result.
 	unsweptBlockCount uint64
-	isSweeping        bool
-	isSegmentSparse   map[uint32]bool
+	// dueSweepCount sweeps run even if no block is pruned.
+	dueSweepCount   int
+	isSweeping      bool
+	isSegmentSparse map[uint32]bool
 
 	records            kv.Store
 	disk               *votelog.Log
@@ -143,6 +145,7 @@ func (o *Orderer) loadLogs() error {
 		}
 		o.logs = append(o.logs, log)
 		o.logByID[collection.ID] = log
+		log.resumeErasure()
 	}
 	for _, log := range o.logs {
 		for _, id := range log.collection.Supersets {

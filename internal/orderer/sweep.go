@@ -32,7 +32,7 @@ type segmentSweep struct {
 	lengths, usedBytes []uint32
 }
 
-// movedBlock is a block with a body in a sparse segment.
+// movedBlock is a block, or a batch of keyUnordered, with a body in a sparse segment.
 type movedBlock struct {
 	key, record []byte
 	content     *wire.StoredBlock
@@ -44,10 +44,10 @@ func (o *Orderer) startSweepIfDue() {
 		keptCount += log.history.delivered.Height + 1 - log.store.firstHeight
 	}
 	isDue := o.unsweptBlockCount*sweepRatio >= keptCount || slices.ContainsFunc(o.logs, (*collectionLog).needsErasure)
-	if o.isSweeping || o.unsweptBlockCount == 0 || !isDue || o.disk.HasAdoptedBodies() {
+	if o.isSweeping || o.dueSweepCount == 0 && (o.unsweptBlockCount == 0 || !isDue) || o.disk.HasAdoptedBodies() {
 		return
 	}
-	o.isSweeping, o.unsweptBlockCount = true, 0
+	o.isSweeping, o.unsweptBlockCount, o.dueSweepCount = true, 0, max(o.dueSweepCount-1, 0)
 	o.disk.CloseSegment(func(lengths []uint32) {
 		for _, log := range o.logs {
 			log.noteSweep(len(lengths), o.disk.CountSegments())
@@ -75,7 +75,7 @@ func (s *segmentSweep) runStep(start []byte) {
 	})
 }
 
-// scanRecords runs off the event loop. It counts the bodies of all but the returned blocks. next is nil after the last record.
+// scanRecords runs off the event loop. It counts the bodies of all but the returned blocks, and every unordered one. next is nil after the last record.
 func (s *segmentSweep) scanRecords(start []byte) (next []byte, blocks []movedBlock, err error) {
 	recordCount, movedBytes := 0, 0
 	scanErr := s.records.Scan(start, []byte{keyBlock + 1}, func(entry kv.Entry) bool {
@@ -90,8 +90,12 @@ func (s *segmentSweep) scanRecords(start []byte) (next []byte, blocks []movedBlo
 		} else if entry.Version == versionBlockContent {
 			err = content.UnmarshalVT(entry.Value)
 		}
-		if entry.Key[0] == keyUnordered || !slices.ContainsFunc(content.Locations, s.isInSparseSegment) {
+		isMoved := slices.ContainsFunc(content.Locations, s.isInSparseSegment)
+		// A block may take the location of an unordered batch before that is moved, so only the next sweep frees it.
+		if !isMoved || entry.Key[0] == keyUnordered {
 			s.countBodies(content)
+		}
+		if !isMoved {
 			return err == nil
 		}
 		blocks = append(blocks, movedBlock{bytes.Clone(entry.Key), bytes.Clone(entry.Value), content})
@@ -140,17 +144,18 @@ func (s *segmentSweep) moveBodies(blocks []movedBlock, done func()) {
 		return err
 	}, func() {
 		for _, block := range blocks {
-			s.rewriteBlock(block, bodies)
-			s.countBodies(block.content)
+			if s.rewriteBlock(block, bodies); !block.isUnordered() {
+				s.countBodies(block.content)
+			}
 		}
 		s.disk.AwaitSync(s.disk.CountWrites(), done)
 	})
 }
 
-// findMovableLog returns the log of block, unless the block is undelivered, damaged, pruned or repaired since the scan.
+// findMovableLog returns the log of block, unless the block is damaged, or its record has changed since the scan.
 func (s *segmentSweep) findMovableLog(block movedBlock) *collectionLog {
-	log, height := s.logByID[ledger.CollectionID(binary.BigEndian.Uint64(block.key[1:]))], block.getHeight()
-	if log == nil || height > log.history.delivered.Height || log.store.lacksBodies(height) {
+	log := s.logByID[ledger.CollectionID(binary.BigEndian.Uint64(block.key[1:]))]
+	if log == nil || !block.isUnordered() && log.store.lacksBodies(block.getHeight()) {
 		return nil
 	}
 	if current, _, err := s.disk.GetRecord(block.key, versionBlockContent); err != nil || !bytes.Equal(current, block.record) {
@@ -158,6 +163,8 @@ func (s *segmentSweep) findMovableLog(block movedBlock) *collectionLog {
 	}
 	return log
 }
+
+func (b movedBlock) isUnordered() bool { return b.key[0] == keyUnordered }
 
 func (b movedBlock) getHeight() uint64 { return binary.BigEndian.Uint64(b.key[1+8:]) }
 
@@ -170,6 +177,12 @@ func (s *segmentSweep) rewriteBlock(block movedBlock, bodies map[*wire.BatchLoca
 		if body, isRead := bodies[location]; isRead {
 			block.content.Locations[index] = encodeLocation(s.disk.AppendBody(body), int(location.Section))
 		}
+	}
+	if location := block.content.Locations[0]; block.isUnordered() {
+		log.store.unorderedLocations[ledger.Hash(block.key[1+8:])] = location
+		s.disk.SetRecord(block.key, 0, wire.Encode(location))
+		s.dueSweepCount = max(s.dueSweepCount, 1)
+		return
 	}
 	s.disk.SetRecord(block.key, versionBlockContent, wire.Encode(block.content))
 	log.store.movedHeight = max(log.store.movedHeight, block.getHeight())
@@ -194,8 +207,12 @@ func (s *segmentSweep) removeSegments() {
 		// Every segment in which the previous sweep found an unused byte is gone.
 		for _, log := range s.logs {
 			if isErased {
-				log.erasure.erasedPosition = max(log.erasure.erasedPosition, log.erasure.previousSweptPosition)
+				log.erasure.segmentsErasedPosition = max(log.erasure.segmentsErasedPosition, log.erasure.previousSweptPosition)
 			}
+			log.publishErasure()
+		}
+		if s.dueSweepCount > 0 {
+			s.startSweepIfDue()
 		}
 	})
 }

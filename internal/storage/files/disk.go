@@ -128,6 +128,15 @@ func (d *DiskDirectory) linkFile(name, sourcePath string) error {
 	return errors.Join(durable.SyncPath(d.getPath(name)), durable.SyncPath(d.path))
 }
 
+// RemoveSubdirectory durably deletes the directory name with its content, if it exists.
+func (d *DiskDirectory) RemoveSubdirectory(name string) error {
+	path := filepath.Join(d.path, name)
+	if durable.IsAbsent(path) {
+		return nil
+	}
+	return errors.Join(os.RemoveAll(path), durable.SyncPath(d.path))
+}
+
 // List implements Directory.
 func (d *DiskDirectory) List(prefix string) (names []string, err error) {
 	entries, err := os.ReadDir(d.path)

@@ -68,6 +68,10 @@ type Store interface {
 	// Apply durable. It frees their disk space at once, and reads only those at the ends of the range.
 	Excise(start, end []byte) error
 
+	// StartRewrite begins to write all entries to new files, in the background. Once isFinished, which does not block, returns
+	// true without an error, no file holds an entry whose deletion preceded the call.
+	StartRewrite() (isFinished func() (bool, error))
+
 	// GetFiles returns the files that share the store's disk, backups and quarantine. Sync does not cover them.
 	GetFiles() files.Directory
 

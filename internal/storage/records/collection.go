@@ -54,7 +54,9 @@ type collection struct {
 	salvage      salvage
 	// hasSalvagedSnapshot is true while keptSnapshots has salvagedNames.
 	hasSalvagedSnapshot atomic.Bool
-	keptSnapshots       keptSnapshots
+	// hasDroppedSalvage is set by noteDroppedSalvage.
+	hasDroppedSalvage atomic.Bool
+	keptSnapshots     keptSnapshots
 
 	// writeMutex orders the modifications of the logs and of view.
 	writeMutex sync.Mutex

@@ -3,8 +3,11 @@ package records
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"slices"
 
+	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -13,7 +16,7 @@ import (
 //
 //  1. It flushes the memtable and rewrites every run, without the entries of the blocks through the base.
 //  2. It stores the new start of the value log: the segment of the lowest offset that a run still points to.
-//  3. It deletes the earlier segments and the tables of the genesis.
+//  3. It deletes the earlier segments, and every other copy of older records: the genesis, its import, and unused tables.
 //  4. It stores the erased position, unless a file that remains still holds a replaced block.
 
 // pruningProgress belongs to the maintenance.
@@ -67,6 +70,9 @@ func (c *collection) selectPruningStep() func() error {
 	if base.GetHeight() != progress.baseHeight {
 		*progress = pruningProgress{base.Height, c.getLogEnd(), v.history.ErasedPosition == base.Position}
 	}
+	if c.hasDroppedSalvage.Swap(false) && base != nil {
+		progress.isComplete = v.history.ErasedPosition == base.Position
+	}
 	if base == nil || progress.isComplete {
 		return nil
 	}
@@ -115,11 +121,19 @@ func (c *collection) deleteReplacedFiles(v *view) error {
 	var names []string
 	c.log.prunedEnd.Store(logStart)
 	c.writeMutex.Lock()
+	// A crash may have left tables of the index, which hold small values.
+	err := c.prepareWrites()
 	for _, s := range c.log.detachBefore(logStart) {
 		names = append(names, s.file.GetName())
 	}
 	c.writeMutex.Unlock()
 	c.store.maintenance.pruningCount.Add(1)
+	if err == nil {
+		err = errors.Join(c.removeReceivedSnapshots(func(height uint64) bool { return height < v.getBase().Height }), c.removeImport())
+	}
+	if err != nil {
+		return err
+	}
 	for _, kind := range [...]string{kindGenesis, kindSalvagedGenesis} {
 		tableNames, err := c.directory.List(string(newFileSeries(kind, c.id)))
 		if err != nil {
@@ -139,4 +153,21 @@ func (c *collection) deleteReplacedFiles(v *view) error {
 		return err
 	}
 	return c.updateHistory(func(history *wire.HistoryState) { history.ErasedPosition = v.getBase().Position })
+}
+
+// FormatImportName names the subdirectory of a store in which an update leaves the collection's GenesisArtifact.
+func FormatImportName(collection uint64) string { return fmt.Sprintf("incoming-%016x", collection) }
+
+// removeImport deletes an artifact that was not installed because it is damaged.
+func (c *collection) removeImport() error {
+	if disk, isOnDisk := c.directory.(*files.DiskDirectory); isOnDisk {
+		return disk.RemoveSubdirectory(FormatImportName(c.id))
+	}
+	return nil
+}
+
+// noteDroppedSalvage repeats the last step, which may have found that salvage.
+func (c *collection) noteDroppedSalvage() {
+	c.hasDroppedSalvage.Store(true)
+	c.store.maintenance.isDue.Store(true)
 }

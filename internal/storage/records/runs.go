@@ -113,13 +113,14 @@ func (c *collection) newFlush(m *memtable) *runBuilder {
 func (c *collection) newMerge(runs []*run) *runBuilder {
 	var sources []table.Iterator
 	var maxPosition, expiryHorizon uint64
+	var maxOmittedOffset int64
 	for _, run := range runs {
 		sources, maxPosition = append(sources, run.tables.NewIterator()), max(maxPosition, run.MaxPosition)
-		expiryHorizon = max(expiryHorizon, run.ExpiryHorizon)
+		expiryHorizon, maxOmittedOffset = max(expiryHorizon, run.ExpiryHorizon), max(maxOmittedOffset, run.MaxOmittedOffset)
 	}
 	b := c.newRunBuilder(table.NewMergingIterator(sources))
 	b.mergedRuns, b.result.LogEnd, b.result.MaxPosition, b.result.Level = runs, runs[0].LogEnd, maxPosition, runs[0].Level+1
-	b.result.ExpiryHorizon = expiryHorizon
+	b.result.ExpiryHorizon, b.result.MaxOmittedOffset = expiryHorizon, maxOmittedOffset
 	return b
 }
 

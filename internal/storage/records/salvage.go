@@ -91,6 +91,27 @@ func scanSalvagedSegment(file files.File) *salvagedSegment {
 	return scanned
 }
 
+// readBlock returns the block record at height, or nil. Further damage only makes it unavailable.
+func (s *salvagedSegment) readBlock(height uint64) (record []byte) {
+	if offset, found := s.frameOffsets[height]; found {
+		_, _ = files.ScanFrames(s.file, offset, func(_ int64, payload []byte) bool {
+			_, record = decodeBlockFrame(payload)
+			return false
+		})
+	}
+	return record
+}
+
+// hasBlockAfter reports whether the segment has a block above height that is not abandoned.
+func (s *salvagedSegment) hasBlockAfter(height uint64, isAbandoned func(record []byte) bool) bool {
+	for later := max(s.minHeight, height+1); later <= s.maxHeight; later++ {
+		if record := s.readBlock(later); record != nil && !isAbandoned(record) {
+			return true
+		}
+	}
+	return false
+}
+
 // visitSalvage visits the salvaged segments, newest first, until visit returns false. It scans at most one of them,
 // and returns ErrSalvageUnscanned at a second one that needs it.
 func (s *Store) visitSalvage(collection uint64, visit func(*salvagedSegment) bool) error {
@@ -129,24 +150,18 @@ func (s *Store) HadSalvage(collection uint64) bool {
 // GetSalvagedBlock returns an unverified block record that a repair has discarded, or nil.
 func (s *Store) GetSalvagedBlock(collection, height uint64) (record []byte, err error) {
 	err = s.visitSalvage(collection, func(segment *salvagedSegment) bool {
-		if offset, found := segment.frameOffsets[height]; found {
-			// Further damage only makes the record unavailable.
-			_, _ = files.ScanFrames(segment.file, offset, func(_ int64, payload []byte) bool {
-				_, record = decodeBlockFrame(payload)
-				return false
-			})
-		}
+		record = segment.readBlock(height)
 		return record == nil
 	})
 	return record, err
 }
 
-// DropSalvagedSegment deletes one salvaged segment whose blocks are all at or before height, and reports whether another
-// call may delete one. The collection must have synced every block through height.
-func (s *Store) DropSalvagedSegment(collection, height uint64) (isUnfinished bool, err error) {
+// DropSalvagedSegment deletes one salvaged segment whose blocks are all at or before height or abandoned, and reports whether
+// another call may delete one. The collection must have synced every block through height. isAbandoned takes a block record.
+func (s *Store) DropSalvagedSegment(collection, height uint64, isAbandoned func(record []byte) bool) (isUnfinished bool, err error) {
 	var removalError error
 	err = s.visitSalvage(collection, func(segment *salvagedSegment) bool {
-		if isUnfinished = segment.maxHeight <= height; isUnfinished {
+		if isUnfinished = !segment.hasBlockAfter(height, isAbandoned); isUnfinished {
 			removalError = s.findCollection(collection).removeSalvagedSegment(segment)
 		}
 		return !isUnfinished
@@ -162,6 +177,7 @@ func (c *collection) removeSalvagedSegment(segment *salvagedSegment) error {
 	name := segment.file.GetName()
 	c.salvage.names = slices.DeleteFunc(c.salvage.names, func(other string) bool { return other == name })
 	delete(c.salvage.segments, name)
+	defer c.noteDroppedSalvage()
 	// An open file would keep its disk space.
 	return errors.Join(segment.file.Close(), c.directory.Remove(name))
 }

@@ -62,6 +62,8 @@ func (s *Store) DropSalvagedSnapshots(collection uint64) error {
 			return err
 		}
 	}
-	c.hasSalvagedSnapshot.Store(false)
+	if c.hasSalvagedSnapshot.Swap(false) {
+		c.noteDroppedSalvage()
+	}
 	return nil
 }

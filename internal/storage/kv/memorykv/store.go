@@ -150,6 +150,9 @@ func (s *Store) Excise(start, end []byte) error {
 	return cmp.Or(s.Apply(&batch), s.Sync())
 }
 
+// StartRewrite implements kv.Store. The store keeps no deleted entry.
+func (*Store) StartRewrite() func() (bool, error) { return func() (bool, error) { return true, nil } }
+
 // Close implements kv.Store. Crash reopens a closed store.
 func (s *Store) Close() error {
 	s.mutex.Lock()

@@ -86,6 +86,12 @@ func (s *Store) completeManifest(directory string) error {
 	return err
 }
 
+// IsBackup reports whether directory is from WriteBackup, and has not been opened since.
+func IsBackup(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, formatMarker+backupSuffix))
+	return err == nil
+}
+
 // OpenBackup turns a directory from WriteBackup into a store, and opens it.
 func OpenBackup(directory string, options Options) (*Store, error) {
 	options.isBackup = true

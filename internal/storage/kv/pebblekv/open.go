@@ -2,6 +2,7 @@ package pebblekv
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -121,6 +122,8 @@ func (s *Store) openDatabase(directory string, options Options) (err error) {
 	pebbleOptions.FS, pebbleOptions.Lock, pebbleOptions.Logger = fileSystem, s.lock, s.reporter
 	pebbleOptions.EventListener = s.reporter.buildEventListener()
 	pebbleOptions.EventListener.CompactionBegin = fileSystem.checkCompactionInputs
+	pebbleOptions.Experimental.ValueSeparationPolicy = s.rewriter.wrapSeparationPolicy(pebbleOptions.Experimental.ValueSeparationPolicy)
+	s.rewriter.closing, s.rewriter.cancel = context.WithCancel(context.Background())
 	s.database, err = pebble.Open(directory, pebbleOptions)
 	return convertError(err)
 }

@@ -29,6 +29,7 @@ type Store struct {
 	directory       string
 	files           *files.DiskDirectory
 	fileMemoryBytes int64
+	rewriter        rewriter
 
 	// Every call holds closeLock for reading, through TryRLock. Close takes it
 	// for writing and keeps it, so later calls fail instead of panicking in Pebble.
@@ -162,6 +163,9 @@ func (s *Store) Excise(start, end []byte) error {
 func (s *Store) Close() error {
 	if s.closed.Swap(true) {
 		return kv.ErrClosed
+	}
+	if s.rewriter.cancel != nil {
+		s.rewriter.cancel()
 	}
 	s.closeLock.Lock()
 	// Open also closes a store that it has opened only in part.
