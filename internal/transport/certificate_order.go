@@ -26,12 +26,15 @@ func findCertificateRevision(certificate *x509.Certificate) (revision uint64, fo
 	return 0, false
 }
 
-// IsEarlierCertificate orders two certificates of one node by revision, since the directory's clock can step back, and
-// otherwise by time. Once a node has connected with one, its earlier ones are refused, so that a replaced machine cannot
+// IsEarlierCertificate orders two certificates of one node by generation, then by revision, since the directory's clock can
+// step back, and otherwise by time. Once a node has connected with one, its earlier ones are refused, so that a replaced machine cannot
 // displace its successor. other may be nil.
 func IsEarlierCertificate(certificate, other *x509.Certificate) bool {
 	if other == nil {
 		return false
+	}
+	if generation, otherGeneration := getCertificateGeneration(certificate), getCertificateGeneration(other); generation != otherGeneration {
+		return generation < otherGeneration
 	}
 	revision, hasRevision := findCertificateRevision(certificate)
 	if otherRevision, found := findCertificateRevision(other); hasRevision && found && revision != otherRevision {

@@ -66,7 +66,8 @@ func requireRunningCount(t *testing.T, deployment *local.Deployment, expectedCou
 	require.NoError(t, err)
 	runningCount := 0
 	for _, status := range statuses {
-		if status.Ready != (status.PID != 0) {
+		// A running node is ready only with its neighbors.
+		if status.Ready && status.PID == 0 || !status.Ready && expectedCount == len(statuses) {
 			t.Errorf("%s has pid %d and ready = %t", status.Name, status.PID, status.Ready)
 		}
 		if status.PID != 0 {
@@ -129,7 +130,7 @@ func TestTimeoutNamesNodeAndCause(t *testing.T) {
 
 func TestInterruptStopsOnlyNewProcesses(t *testing.T) {
 	deployment := prepareSmallDeployment(t)
-	require.NoError(t, local.StartNodes(t.Context(), local.StartOptions{Attached: true}, deployment.Nodes[0]))
+	require.NoError(t, local.StartNodes(t.Context(), local.StartOptions{Attached: true, SkipWait: true}, deployment.Nodes[0]))
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	options := local.StartOptions{Attached: true, Environment: []string{waitingForVariable + "=a quorum"}, OnProgress: func(local.Progress) { cancel() }}

@@ -74,13 +74,13 @@ func (n Node) fetchReadiness(ctx context.Context) (isReady bool, waitingFor stri
 	if reported.Ready {
 		return true, ""
 	}
-	if shortages := reported.Network.LinkShortages; len(shortages) > 0 {
-		return false, shortages[0].String()
-	}
 	for _, collection := range reported.Collections {
 		if collection.WaitingFor != "" {
 			return false, collection.WaitingFor + " in collection " + collection.Name
 		}
+	}
+	if shortages := reported.Network.LinkShortages; len(shortages) > 0 {
+		return false, shortages[0].String()
 	}
 	return false, "its peers"
 }

@@ -52,7 +52,7 @@ type reloadTracker struct {
 	needsLinks bool
 	// lackedPartners has the collections that other companies' outages had stopped before the reload.
 	lackedPartners map[string]bool
-	// earlierDownPeers is Network.DownPeers from before the reload.
+	// earlierDownPeers has Network.DownPeers from before the reload, and the required peers that had never connected.
 	earlierDownPeers []string
 	// movedPeers is the result of listMovedPeers.
 	movedPeers []string
@@ -62,6 +62,9 @@ func newReloadTracker(before *host.Status, role ledger.Role) *reloadTracker {
 	t := &reloadTracker{
 		heights: map[string]uint64{}, lackedPartners: map[string]bool{}, needsLinks: true,
 		earlierDownPeers: before.Network.DownPeers,
+	}
+	for _, shortage := range before.Network.LinkShortages {
+		t.earlierDownPeers = slices.Concat(t.earlierDownPeers, shortage.Disconnected)
 	}
 	if isExpiredOrderer(before, role) {
 		return t

@@ -33,3 +33,17 @@ func TestReloadWaitsForRequiredLinksUnlessTheirPeersHaveFailed(t *testing.T) {
 		}
 	}
 }
+
+// A node never dials outward, so an outer neighbor that has been absent since its start is neither down nor unresponsive.
+func TestReloadDoesNotWaitForUnmovedPeersThatNeverConnected(t *testing.T) {
+	for _, isMoved := range []bool{false, true} {
+		tracker := newReloadTracker(buildStatus(10, "", 0), ledger.RoleFilter)
+		after := buildStatus(10, "", 0)
+		if isMoved {
+			tracker.movedPeers = after.Network.LinkShortages[0].Disconnected
+		}
+		if wait := tracker.observeStatus(after); (wait != "") != isMoved {
+			t.Errorf("with isMoved %t, the node waits for %q", isMoved, wait)
+		}
+	}
+}

@@ -10,6 +10,9 @@
 
 **Rejected.** Never lowering `NotBefore` would make every later certificate invalid for the orderers after an error of over a day.
 
+**Failed attempt.** The first version ignored the generation, so partners refused a site that was restored from a directory with an earlier revision. A model-run test of the change found that.
+The generation now comes first (`TestLaterGenerationOutranksLaterRevision`).
+
 **Cost.** None known.
 
 **Test.** `TestLaterUpdateHasLaterCertificateAfterClockCorrection`.

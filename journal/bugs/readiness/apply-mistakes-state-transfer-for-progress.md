@@ -8,6 +8,9 @@
 
 **Fix.** `apply` also waits for the node's [required links](cut-off-executor-stays-ready.md). It excuses only peers that have failed and kept their addresses.
 
+**Failed attempt.** The first version did not excuse outer neighbors that had never connected, so a filter waited for orderers whose certificates had expired. A model-run test of the change found that
+(`TestReloadDoesNotWaitForUnmovedPeersThatNeverConnected`).
+
 **Cost.** None known.
 
 **Test.** `TestReloadWaitsForRequiredLinksUnlessTheirPeersHaveFailed`.
