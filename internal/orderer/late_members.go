@@ -1,6 +1,7 @@
 package orderer
 
 import (
+	"errors"
 	"slices"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -14,14 +15,33 @@ type startedMembers struct {
 	senders map[ledger.ClusterID]uint32
 	// isSaved has an entry for each started member. It is saved only once a dependency has a retention of versions.
 	isSaved map[ledger.CompanyID]bool
+	// isLate has the members that were absent when this voter committed their first block, and that it has not heard from since.
+	// Any other unknown member may have started before this program or this disk.
+	isLate map[ledger.CompanyID]bool
 }
 
 func (l *collectionLog) loadStartedMembers() error {
-	l.started = startedMembers{map[ledger.ClusterID]uint32{}, map[ledger.CompanyID]bool{l.self.Cluster().Company: true}}
-	return l.store.scanRecords(keyStartedMember, nil, func(entry kv.Entry) (bool, error) {
-		l.started.isSaved[ledger.CompanyID(entry.Version)] = true
-		return true, nil
-	})
+	l.started = startedMembers{map[ledger.ClusterID]uint32{}, map[ledger.CompanyID]bool{l.self.Cluster().Company: true}, map[ledger.CompanyID]bool{}}
+	loadCompanies := func(kind byte, companies map[ledger.CompanyID]bool) error {
+		return l.store.scanRecords(kind, nil, func(entry kv.Entry) (bool, error) {
+			companies[ledger.CompanyID(entry.Version)] = true
+			return true, nil
+		})
+	}
+	return errors.Join(loadCompanies(keyStartedMember, l.started.isSaved), loadCompanies(keyLateMember, l.started.isLate))
+}
+
+// markLateMembers takes each committed block. A voter that commits an old one does not know who was absent then.
+func (l *collectionLog) markLateMembers(header *ledger.Header) {
+	if header.Height > 1 && header.Change.GetAddition() == nil || l.voter == nil || header.GetClockOffset(l.env.Now()).Abs() > 2*ledger.MaxClockError {
+		return
+	}
+	for _, company := range header.ListMembers() {
+		if _, hasStarted := l.started.isSaved[company]; !hasStarted && (header.Height == 1 || header.FindJoinHeight(company) == header.Height) {
+			l.started.isLate[company] = true
+			l.disk.SetRecord(l.store.buildKey(keyLateMember), uint64(company), []byte{})
+		}
+	}
 }
 
 // noteSender takes each orderer that sends a message of the collection.
@@ -35,6 +55,11 @@ func (l *collectionLog) noteSender(from ledger.NodeID) {
 	}
 	delete(l.started.senders, cluster)
 	l.started.isSaved[cluster.Company] = false
+	if l.started.isLate[cluster.Company] {
+		delete(l.started.isLate, cluster.Company)
+		l.disk.DeleteRecord(l.store.buildKey(keyLateMember), uint64(cluster.Company))
+		l.store.Sync(func() {})
+	}
 	l.updateDependencyHolds()
 	l.mempool.RetryReads()
 }
@@ -76,12 +101,17 @@ func (l *collectionLog) findLateMember(dependency *collectionLog) (_ ledger.Comp
 	return 0, false
 }
 
-// FindUnprotectedSeat returns the seat of a late member while dependency cannot hold its versions for that member, as in format 3.
+// FindUnprotectedSeat returns the seat of a member that is known to be late, while dependency cannot hold its versions for that
+// member, as in format 3. Unlike a hold, this delays reads, so an outage alone must not cause it.
 func (a logAdapter) FindUnprotectedSeat(id ledger.CollectionID) (_ ledger.ClusterID, found bool) {
-	dependency := a.log.logByID[id]
-	if dependency.history.committed.GetRules().HasVersionHolds {
+	l, source := a.log, a.log.logByID[id].history.committed
+	if len(l.started.isLate) == 0 || l.voter == nil || source.GetRules().HasVersionHolds || source.VersionRetention.GetSeconds() == 0 {
 		return ledger.ClusterID{}, false
 	}
-	company, found := a.log.findLateMember(dependency)
-	return a.log.committee.GetCluster(company), found
+	for _, company := range l.committee.Members {
+		if l.started.isLate[company] && source.HasMember(company) {
+			return l.committee.GetCluster(company), true
+		}
+	}
+	return ledger.ClusterID{}, false
 }

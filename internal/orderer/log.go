@@ -294,6 +294,7 @@ func (l *collectionLog) handleLinkDown(peer ledger.NodeID) {
 func (l *collectionLog) noteCommitted(block *consensus.Block) {
 	wasKeyCommitted, parent := l.isKeyCommitted(), l.history.committed
 	l.history.appendCommitted(block)
+	l.markLateMembers(block.Header)
 	l.hold.noteCommitted(block.Header, parent)
 	if !wasKeyCommitted && l.isKeyCommitted() {
 		l.isKeyChangeUnsynced = true

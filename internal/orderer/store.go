@@ -50,6 +50,8 @@ const (
 	keyVotingRecord = 'v'
 	// keyStartedMember is empty. It has a version for each member that is known to have the collection.
 	keyStartedMember = 'w'
+	// keyLateMember has one for each member that is known not to have it yet.
+	keyLateMember = 'x'
 )
 
 const (

@@ -31,9 +31,14 @@ func (f *Frontier) findJoinHeight(members []ledger.CompanyID) uint64 {
 	return f.log.GetCommittee().Genesis.FindJoinHeight(members...)
 }
 
-// isUnneeded reports whether header names a block that this company never gets, because a collection read it before the company joined that one.
+// isUnneeded reports whether header names a block that this company never gets, because a collection read it before the company
+// joined, or that lies below the horizon. Two collections that read each other would otherwise wait for each other's first block.
 func (all Frontiers) isUnneeded(header *ledger.Header, id ledger.CollectionID, height uint64) bool {
-	return all.isForeign(header, id) || all[id] != nil && all[id].log.HasApprovedClosure() && all.isInherited(id, height)
+	if isForeign := all.isForeign(header, id); isForeign || all[id] == nil {
+		return isForeign
+	}
+	log := all[id].log
+	return height+1 < log.GetHorizon() && height <= log.GetDelivered().Height || log.HasApprovedClosure() && all.isInherited(id, height)
 }
 
 // isInherited is ledger.Directory.IsInheritedEntry.

@@ -209,6 +209,10 @@ func (g *ReadGate) canExecuteNamedBlocks(table *progressTable, cluster ledger.Cl
 	if memberCount := table.collection.CountMembers(); consensus.CountQuorumClusters(memberCount) == memberCount || height < table.getFirstHeight() {
 		return true
 	}
+	// A block is usable only where the named ones are. That suffices at a removed member, which gets no announcements of those.
+	if table.getCluster(table.findSlowestCluster(cluster.Company)).usableHeight >= height {
+		return true
+	}
 	header := table.log.GetHeader(height)
 	for index, id := range header.Dependencies {
 		named, namedHeight := g.findTable(id), header.DependencyHeights[index]

@@ -222,6 +222,20 @@ func TestRemovedMemberGetsTheBlocksBeforeItsRemoval(t *testing.T) {
 	}
 }
 
+// d leads pair in turn, and gets no announcements of all, which the vector of partners names.
+func TestRemovedMemberReadsACollectionThatNamesItsFormerOne(t *testing.T) {
+	s := startSingleNodeTiers(t, ledger.Format3, "a+b+c+d+e", "a+b+c+d", "c+d")
+	all, partners, pair := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c+d"), s.FindCollection("c+d")
+	s.commitBlocks(all, 3)
+	s.requireApplied(s.submitCopy(1, partners, all))
+	s.removeAllBut(all, 1, 2, 3, 5)
+	for range 2 {
+		s.stopCompany(4)
+		s.restartNodes()
+		s.requireApplied(s.submitCopy(4, pair, partners))
+	}
+}
+
 func TestRemovedMemberClosesCollectionsThatReadEachOther(t *testing.T) {
 	s := startSingleNodeTiers(t, ledger.Format3, "b+a+c", "b+a+d+e")
 	east, west := s.FindCollection("b+a+c"), s.FindCollection("b+a+d+e")
@@ -240,6 +254,23 @@ func TestRemovedMemberClosesCollectionsThatReadEachOther(t *testing.T) {
 	s.awaitReadiness(2)
 	s.readIncrementCount(2, east)
 	s.readIncrementCount(2, west)
+}
+
+// Each of d's two join blocks names a block of the other collection.
+func TestMemberJoinsCollectionsThatReadEachOther(t *testing.T) {
+	s := startSingleNodeTiers(t, ledger.Format3, "a+b", "a+b+c", "d", "e")
+	east, west := s.FindCollection("a+b"), s.FindCollection("a+b+c")
+	s.joinCollection(east, 3)
+	s.joinCollection(east, 5)
+	s.joinCollection(west, 5)
+	s.approveDependencies(1, 2, 3, 5)
+	s.requireApplied(s.submitCopy(1, west, east))
+	s.joinCollection(west, 4)
+	s.commitBlocks(west, 1)
+	s.requireApplied(s.submitCopy(1, east, west))
+	s.joinCollection(east, 4)
+	s.approveDependencies(4)
+	s.requireApplied(s.submitCopy(4, s.FindCollection("d"), east))
 }
 
 // d shares pair with c, and joins all after c's removal.

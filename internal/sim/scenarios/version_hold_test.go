@@ -9,6 +9,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -135,4 +136,25 @@ func TestHoldNeedsMoreThanOneOrderersWord(t *testing.T) {
 	}
 	s.removeAllBut(orders, 1, 2, 3)
 	s.runUntil("the end of the hold", func() bool { return !s.getCommittedTip(all).HoldsVersions() })
+}
+
+// The other orderers restart while d is down, and have no record of its start, as after an upgrade from v0.3.0.
+func TestOutageOfAStartedMemberDelaysNoRead(t *testing.T) {
+	runInFormats3And4(t, func(t *testing.T, format ledger.Format) {
+		s := startSingleNodeTiers(t, format, "a+b+c+d+e", "a+b+c+d")
+		all, orders := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c+d")
+		s.retainVersionsOf(all)
+		s.commitBlocks(orders, 1)
+		s.runFor(2 * time.Second)
+		s.stopCompany(4)
+		for _, company := range []ledger.CompanyID{1, 2, 3} {
+			n := s.GetNode(ledger.ClusterID{Company: company}.Orderer(0))
+			n.Crash(sim.KillProcess)
+			var batch kv.Batch
+			batch.DeleteRange([]byte{'w'}, []byte{'x'})
+			s.requireNoError(n.Store.Apply(&batch))
+			n.Restart()
+		}
+		s.requireApplied(s.submitCopy(1, orders, all))
+	})
 }

@@ -7,9 +7,10 @@
 **Cause.** The remaining members dropped all of its requests, also those for the blocks before its removal.
 
 **Fix.** An archive serves an omitted member through the last finalization of an ordinary term, and announces that to a member with which it shares a dependent. Its status answers no request, so it counts for no quorum or recovery. A voter that waits for its dependents before it leaves keeps fetching.
+Random sequences then showed that the removed member ordered no read of a collection whose vector names the lost one, since it waited for announcements of that. The announcements of the collection that it reads now suffice.
 
 **Rejected.** Ordering a removal only once the member has those blocks gives it a veto.
 
 **Cost.** Up to eight announcements per connection. The member must return within the log retention.
 
-**Test.** `TestRemovedMemberGetsTheBlocksBeforeItsRemoval`.
+**Test.** `TestRemovedMemberGetsTheBlocksBeforeItsRemoval` and `TestRemovedMemberReadsACollectionThatNamesItsFormerOne`.
