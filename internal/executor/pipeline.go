@@ -92,6 +92,7 @@ type pipeline struct {
 
 	stallTimer node.Timer
 	isStalled  bool
+	lag        *lagMonitor
 }
 
 func newPipeline(env node.Env, self ledger.NodeID, w *worker, shared sharedServices) (*pipeline, error) {
@@ -137,6 +138,7 @@ func newPipeline(env node.Env, self ledger.NodeID, w *worker, shared sharedServi
 		pollTimer: env.NewTimer(p.advancePruning), pauseTimer: env.NewTimer(p.advancePruning),
 	}
 	p.erasure.pauseTimer = env.NewTimer(p.advanceCopyScan)
+	p.lag = newLagMonitor(env)
 	p.stallTimer = env.NewTimer(func() {
 		p.isStalled = true
 		p.advance()
@@ -209,8 +211,9 @@ func (p *pipeline) advance() {
 	if !p.hasGenesis && !p.replica.IsFetching() {
 		p.startGenesisTransfer()
 	}
+	p.lag.noteHeights(p.progress.height, p.inbox.checkpoint.Height)
 	p.followCheckpoint()
-	if p.canExecute() && !p.awaitsHistory() {
+	if p.canExecute() && !p.awaitsHistory() && !p.prefersTransfer() {
 		p.startExecution()
 	}
 	p.advanceUnstoredBlocks()
@@ -230,7 +233,7 @@ func (p *pipeline) canExecute() bool {
 	return p.hasGenesis && !p.replica.IsFetching() && !p.isExecuting && len(p.unstored) < maxUnstoredBlocks && !p.awaitsReplayCheck()
 }
 
-// followCheckpoint starts a state transfer if execution cannot reach the stable checkpoint.
+// followCheckpoint starts a state transfer if execution cannot reach the stable checkpoint, or not in time.
 func (p *pipeline) followCheckpoint() {
 	checkpoint := p.inbox.checkpoint
 	switch {
@@ -241,7 +244,7 @@ func (p *pipeline) followCheckpoint() {
 	case p.isStorageWaiting():
 		p.startRecordTransfer(checkpoint)
 	case !p.canExecute():
-	case !p.isStalled && !p.inbox.hasGap():
+	case !p.isStalled && !p.prefersTransfer() && !p.inbox.hasGap():
 		node.StartTimer(p.stallTimer, stallTimeout)
 	case len(p.unstored) == 0:
 		p.startRecordTransfer(checkpoint)
@@ -381,7 +384,7 @@ func (p *pipeline) publishProgress(reached progress) {
 }
 
 func (p *pipeline) isReady() bool {
-	return p.hasWholeHistory() && !p.replica.IsFetching() && p.readiness.IsReady() && p.inbox.isCaughtUp(p.progress.height) &&
+	return p.hasWholeHistory() && !p.replica.IsFetching() && !p.lag.isLagging && p.readiness.IsReady() && p.inbox.isCaughtUp(p.progress.height) &&
 		p.readiness.GetHolders().IsConfirmed() && p.progress.height >= p.worker.replayHeight && !p.lacksNeededHistory() && !p.precedesBase()
 }
 
@@ -399,6 +402,8 @@ func (p *pipeline) describeWait() string {
 		return fmt.Sprintf("its snapshot of block %d", p.progress.schedule.GetPending().GetHeight())
 	case p.isStorageWaiting(), p.failedRevision != 0:
 		return "the history of a dependency"
+	case p.lag.isLagging:
+		return fmt.Sprintf("its execution to reach block %d, which the cluster's other executors have passed", p.inbox.checkpoint.Height)
 	case p.isExecuting || len(p.unstored) > 0:
 	case p.run != nil:
 		missing := p.exchange.FindMissingShards()

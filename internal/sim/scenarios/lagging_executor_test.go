@@ -40,3 +40,23 @@ func TestKnownBugLaggingExecutorDelaysReceiptsAfterPeerCrash(t *testing.T) {
 	}
 	require.ExpectFailure(t, violation, "the receipt took")
 }
+
+func TestLaggingExecutorIsNotReady(t *testing.T) {
+	t.Parallel()
+	topology := newTopology(1, "a")
+	topology.CheckpointBytes = ledger.DefaultCheckpointBytes
+	s := newScenario(t, 0, topology)
+	collection, slow, peer := s.FindCollection("a"), s.GetNode(firstCluster.Executor(0)), s.GetNode(firstCluster.Executor(1))
+	s.startNodes()
+	slow.Host.SetEventCost(3 * time.Millisecond)
+	s.runDenseLoad(collection, 17*time.Second)
+	status := s.getStatus(slow.ID, collection)
+	s.requireTrue(!slow.GetStatus().Ready && status.WaitingFor != "", "the executor is ready at block %d of %d", status.Height, s.getTip(collection).Height)
+	s.requireTrue(peer.GetStatus().Ready, "its peer is not ready")
+	s.runDenseLoad(collection, 20*time.Second)
+	height := s.getStatus(slow.ID, collection).Height
+	s.requireTrue(height >= status.CheckpointHeight, "the executor is at block %d, 20 s after the checkpoint at %d", height, status.CheckpointHeight)
+	peer.Crash(sim.KillProcess)
+	transaction := s.submitAdd(1, collection, 0)
+	s.requireNoError(s.RunUntil(5*time.Minute, "a receipt and readiness", func() bool { return transaction.Receipt != nil && slow.GetStatus().Ready }))
+}
