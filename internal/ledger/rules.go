@@ -35,6 +35,8 @@ type Rules struct {
 	DeliversByFinalization bool
 	// ChargesWork: a block's declared work counts towards the checkpoint interval, and delays votes during a backlog.
 	ChargesWork bool
+	// HasByteSlowdowns: a backlogged cluster may request a slowdown above 32, which applies to the work of a block's bytes.
+	HasByteSlowdowns bool
 	// HasTimedCheckpoints: blocks that the filters have held for CheckpointTimeout cause a checkpoint.
 	HasTimedCheckpoints bool
 	// HasRestarts: the authority of a private collection may continue its log in this block, at a higher position.

@@ -36,6 +36,16 @@ func (h *Header) ComputeShardWork(shard int) time.Duration {
 // ComputeWork returns the work of the block for the shard that has the most.
 func (h *Header) ComputeWork() time.Duration { return computeMaxShardWork(h.Sections) }
 
+// ComputeByteWork returns the part of ComputeWork that the submitted bytes cause, for the shard that has the most.
+func (h *Header) ComputeByteWork() time.Duration {
+	var byteCount uint64
+	for _, section := range h.Sections[:len(h.Sections)-1] {
+		byteCount = max(byteCount, uint64(section.GetByteCount()))
+	}
+	byteCount += uint64(h.Sections[len(h.Sections)-1].GetByteCount())
+	return time.Duration(byteCount) * sessionWork / BytesPerEncapsulation
+}
+
 func computeMaxShardWork(sections []*wire.SectionSummary) (work time.Duration) {
 	for index, section := range sections {
 		if isCross := index == len(sections)-1; isCross {

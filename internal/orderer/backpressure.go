@@ -29,6 +29,7 @@ func (l *collectionLog) chargeBudgets(header *ledger.Header, batches []*ledger.B
 	l.budgetShare.NoteDelivery()
 	if header.GetRules().ChargesWork {
 		hasRelease := l.directory.IsCheckpoint(header) || admission.HasRepliesFrom(l.self.Cluster(), batches)
+		l.budgetShare.Work.HasByteSlowdowns = header.GetRules().HasByteSlowdowns
 		l.budgetShare.Work.AddBlock(header.Height, header.ComputeShardWork(l.self.Cluster().Shard), hasRelease, l.committee.Voters)
 	}
 }
@@ -61,7 +62,7 @@ func (o releaseObserver) NoteBundle(height uint64, byteCount int, receivedAt tim
 
 // checkWork returns consensus.ErrDeferred while a backlogged cluster needs this voter to delay its vote.
 func (v *voter) checkWork(header *ledger.Header, receivedAt time.Time) error {
-	voteDelay := v.log.budgetShare.Work.NoteProposal(header.ComputeWork())
+	voteDelay := v.log.budgetShare.Work.NoteProposal(header.ComputeWork(), header.ComputeByteWork())
 	if remaining := timing.GetRemaining(voteDelay, receivedAt, v.log.env.Now()); remaining > 0 {
 		v.pacingTimer.Reset(remaining)
 		return consensus.ErrDeferred

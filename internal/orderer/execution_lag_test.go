@@ -17,6 +17,7 @@ func checkExecutionLag(t *testing.T, encodeSubmission func(*testCluster) []byte,
 	c := startCluster(t)
 	model := &executorModel{cluster: c, cost: cost}
 	origin := c.FindHost(ownCluster.Orderer((c.subject.self.Index() + 1) % len(c.orderers)))
+	var maxLag time.Duration
 	for c.GetElapsed() < duration {
 		batch := &wire.Batch{Origin: uint32(c.subject.self), BaseHeight: c.subject.history.committed.Height}
 		for range submissionsPerBatch {
@@ -26,17 +27,20 @@ func checkExecutionLag(t *testing.T, encodeSubmission func(*testCluster) []byte,
 		origin.GetEnv().Send(&wire.Message{Collection: uint64(c.subject.collection.ID), Body: body}, c.subject.getLeader())
 		c.RunFor(submissionsPerBatch * cost / time.Duration(loadFactor))
 		model.scheduleDelivered()
-		if lag := model.idleAt - c.GetElapsed(); lag > lagLimit {
+		lag := model.idleAt - c.GetElapsed()
+		if maxLag = max(maxLag, lag); lag > lagLimit {
 			return fmt.Errorf("%v of ordered work is unexecuted after %v, expected at most %v", lag, c.GetElapsed(), lagLimit)
 		}
 	}
+	t.Logf("at most %v of ordered work was unexecuted", maxLag)
 	return nil
 }
 
 // A transaction of 2,000 one-byte values declares about 0.25 ms of work, and takes 13 ms on 0.3 of a core.
-func TestKnownBugWideWritesOutrunSlowerExecutors(t *testing.T) {
+func TestWideWritesCannotOutrunSlowerExecutors(t *testing.T) {
 	encodeWideWrite := func(c *testCluster) []byte { return c.encodeSubmission(privateName, 30<<10, nil) }
-	require.ExpectFailure(t, checkExecutionLag(t, encodeWideWrite, 13*time.Millisecond, 3, time.Minute, 15*time.Second), "is unexecuted")
+	require.SkipIfShort(t)
+	require.NoError(t, checkExecutionLag(t, encodeWideWrite, 13*time.Millisecond, 3, time.Minute, 15*time.Second))
 }
 
 // No header declares the free steps of a call.

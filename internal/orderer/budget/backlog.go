@@ -48,6 +48,7 @@ type backlog struct {
 	lag, sustainedLag time.Duration
 	// lowestWork is the minimum at the releases of an excessive backlog, and growth the increase since then.
 	lowestWork, growth time.Duration
+	speed              executionSpeed
 }
 
 func (b *backlog) addBlock(height uint64, work time.Duration, hasRelease bool, now time.Time) {
@@ -55,6 +56,7 @@ func (b *backlog) addBlock(height uint64, work time.Duration, hasRelease bool, n
 	count := len(b.markers)
 	if count == 0 {
 		b.progressAt = now
+		b.speed.startSample(b.deliveredWork-work, now)
 	}
 	hasRoom := count == 0 || count < maxMarkerCount &&
 		(b.deliveredWork-b.markers[count-1].deliveredWork >= minMarkerWork || now.Sub(b.markers[count-1].deliveredAt) >= minMarkerInterval)
@@ -70,8 +72,12 @@ func (b *backlog) removeThrough(height uint64, now time.Time) {
 		return
 	}
 	b.answeredHeight, b.progressAt = height, now
+	var answered marker
 	for len(b.markers) > 0 && b.markers[0].height <= height {
-		b.markers = b.markers[1:]
+		answered, b.markers = b.markers[0], b.markers[1:]
+	}
+	if answered.height > 0 {
+		b.speed.noteRelease(answered, len(b.markers) > 0, now)
 	}
 	var lag time.Duration
 	if len(b.markers) > 0 {
@@ -97,5 +103,5 @@ func (b *backlog) getWork() time.Duration {
 
 // isCompeting reports whether the executors are working on an excessive backlog.
 func (b *backlog) isCompeting(now time.Time) bool {
-	return b.isExcessive && timing.GetRemaining(stallTimeout, b.progressAt, now) > 0
+	return (b.isExcessive || b.speed.getStep(now) > 0) && timing.GetRemaining(stallTimeout, b.progressAt, now) > 0
 }

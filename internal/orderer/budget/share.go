@@ -30,7 +30,8 @@ type Share struct {
 func (b *Budget) NewShare(collection ledger.CollectionID) *Share {
 	share := &Share{budget: b, Work: WorkThrottle{
 		budget: b, collection: collection,
-		requests: requestTable{parameters: b.parameters}, peakWorkSeconds: decayingValue{halfLife: 2 * MaxInterval},
+		requests:        requestTable{parameters: b.parameters},
+		peakWorkSeconds: decayingValue{halfLife: 2 * MaxInterval}, peakByteWorkSeconds: decayingValue{halfLife: 2 * MaxInterval},
 	}}
 	b.shares = append(b.shares, share)
 	return share

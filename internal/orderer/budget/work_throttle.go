@@ -14,18 +14,21 @@ const (
 	// minSlowdown leaves a backlogged collection a quarter of one core of an executor. Each further step halves that.
 	minSlowdown          = 4
 	maxSlowdownStep step = 4
-	// At the highest step, minBlockWork covers what the smallest block can load and write within its budgets.
+	// The steps above it slow only the work of a block's bytes, which may hold 16 times more keys than that work covers.
+	// A faulty member that requests them can therefore hardly slow small transactions further.
+	maxByteSlowdownStep step = 8
+	// At maxSlowdownStep, minBlockWork covers what the smallest block can load and write within its budgets.
 	minBlockWork = 4 * time.Millisecond
 	// A batch may wait for the votes of the current block and of its own. The third delay covers the decay of peakWork.
 	delaysPerCommit = 3
 )
 
-// computeVoteDelay returns how long the vote for a block with the given work waits under a work request of step s.
-func (s step) computeVoteDelay(work time.Duration) time.Duration {
+// computeVoteDelay returns how long the vote for a block waits under a work request of step s. byteWork is a part of its work.
+func (s step) computeVoteDelay(work, byteWork time.Duration) time.Duration {
 	if s == 0 {
 		return 0
 	}
-	return min(max(work, minBlockWork)*minSlowdown<<(s-1), MaxInterval)
+	return min(max(max(work, minBlockWork)*minSlowdown<<(min(s, maxSlowdownStep)-1), byteWork*minSlowdown<<(s-1)), MaxInterval)
 }
 
 // WorkThrottle keeps the ordering of one collection from outrunning its execution.
@@ -41,8 +44,10 @@ type WorkThrottle struct {
 	toVoters   sentRequest
 	// voters are the recipients of toVoters.
 	voters []ledger.NodeID
-	// peakWorkSeconds is the highest work of the recent proposals.
-	peakWorkSeconds decayingValue
+	// peakWorkSeconds is the highest work of the recent proposals, and peakByteWorkSeconds that of their bytes.
+	peakWorkSeconds, peakByteWorkSeconds decayingValue
+	// HasByteSlowdowns is the rule of the last delivered block. Orderers of v0.3.0 refuse a step above maxSlowdownStep.
+	HasByteSlowdowns bool
 }
 
 // AddBlock takes a delivered block's work for this cluster. hasRelease means that the cluster will release a bundle or
@@ -73,6 +78,9 @@ func (w *WorkThrottle) updateRequest(voters []ledger.NodeID) (isSent bool) {
 		growthSteps := int(w.backlog.growth / escalationWork)
 		// The backlogged collections share the executors.
 		own = step(min(1+bits.Len(uint(b.countCompetingBacklogs(now)-1))+growthSteps, int(maxSlowdownStep)))
+		if own = max(own, w.backlog.speed.getStep(now)); !w.HasByteSlowdowns {
+			own = min(own, maxSlowdownStep)
+		}
 	}
 	if !w.toVoters.isOutdated(own, now) {
 		return false
@@ -90,8 +98,8 @@ func (w *WorkThrottle) sendRequest(recipients ...ledger.NodeID) {
 
 // HandleRequest takes the request of a member's orderer.
 func (w *WorkThrottle) HandleRequest(from ledger.NodeID, request *wire.BudgetRequest) error {
-	if step(request.GetStep()) > maxSlowdownStep {
-		return fmt.Errorf("budget request has step %d, which exceeds %d", request.GetStep(), maxSlowdownStep)
+	if step(request.GetStep()) > maxByteSlowdownStep {
+		return fmt.Errorf("budget request has step %d, which exceeds %d", request.GetStep(), maxByteSlowdownStep)
 	}
 	w.requests.addRequest(from, step(request.GetStep()), w.budget.env.Now())
 	return nil
@@ -113,11 +121,12 @@ func (b *Budget) countCompetingBacklogs(now time.Time) (count int) {
 	return count
 }
 
-// NoteProposal takes the work of a proposed block, and returns how long after its arrival this voter may vote for it.
-func (w *WorkThrottle) NoteProposal(work time.Duration) (voteDelay time.Duration) {
+// NoteProposal takes the work of a proposed block and of its bytes, and returns how long after its arrival this voter may vote for it.
+func (w *WorkThrottle) NoteProposal(work, byteWork time.Duration) (voteDelay time.Duration) {
 	now := w.budget.env.Now()
 	w.peakWorkSeconds.setValue(max(w.peakWorkSeconds.getValue(now), work.Seconds()), now)
-	return w.requests.getObeyedStep(now).computeVoteDelay(work)
+	w.peakByteWorkSeconds.setValue(max(w.peakByteWorkSeconds.getValue(now), byteWork.Seconds()), now)
+	return w.requests.getObeyedStep(now).computeVoteDelay(work, byteWork)
 }
 
 // getTimeoutExtension returns the delay of a commit that the other voters' vote delays explain.
@@ -127,5 +136,8 @@ func (w *WorkThrottle) getTimeoutExtension() time.Duration {
 	if tolerated == 0 {
 		return 0
 	}
-	return delaysPerCommit * tolerated.computeVoteDelay(time.Duration(w.peakWorkSeconds.getValue(now)*float64(time.Second)))
+	getPeak := func(seconds *decayingValue) time.Duration {
+		return time.Duration(seconds.getValue(now) * float64(time.Second))
+	}
+	return delaysPerCommit * tolerated.computeVoteDelay(getPeak(&w.peakWorkSeconds), getPeak(&w.peakByteWorkSeconds))
 }

@@ -50,7 +50,7 @@ func TestVotersTolerateEveryVoteDelay(t *testing.T) {
 	share := b.NewShare(1)
 	for index, expected := range [][2]time.Duration{{0, 0}, {0, 12 * work}, {4 * work, 12 * work}} {
 		require.NoError(t, share.Work.HandleRequest(partnerCluster.Orderer(index), &wire.BudgetRequest{Step: 1}))
-		if actual := [2]time.Duration{share.Work.NoteProposal(work), share.GetTimeoutExtension()}; actual != expected {
+		if actual := [2]time.Duration{share.Work.NoteProposal(work, 0), share.GetTimeoutExtension()}; actual != expected {
 			t.Errorf("with %d requests, the vote delay and the extension are %v, expected %v", index+1, actual, expected)
 		}
 	}
@@ -83,5 +83,25 @@ func TestOutageIsNotSustainedLag(t *testing.T) {
 			t.Fatalf("release %d after an outage causes the step %d", height+1, w.toVoters.step)
 		}
 		env.advanceClock(100 * time.Millisecond)
+	}
+}
+
+// Each block declares 1 ms of work and takes 3 s, while one is delivered every second.
+func TestMeasuredSlowdownExceeds32OnlyWithByteSlowdowns(t *testing.T) {
+	for hasByteSlowdowns, expected := range map[bool]step{false: maxSlowdownStep, true: maxByteSlowdownStep} {
+		b, env := newTestBudget()
+		w := &b.NewShare(1).Work
+		w.HasByteSlowdowns = hasByteSlowdowns
+		for second := range uint64(4) {
+			w.NoteAnswered(second/3, nil)
+			w.AddBlock(second+1, time.Millisecond, true, nil)
+			env.advanceClock(time.Second)
+		}
+		if w.toVoters.step != expected {
+			t.Errorf("with HasByteSlowdowns %t, the step is %d, expected %d", hasByteSlowdowns, w.toVoters.step, expected)
+		}
+		if w.NoteAnswered(4, nil); w.toVoters.step != 0 {
+			t.Errorf("the step is %d after one late release and a drained backlog, expected 0", w.toVoters.step)
+		}
 	}
 }
