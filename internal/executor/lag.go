@@ -38,9 +38,13 @@ func (m *lagMonitor) noteHeights(height, checkpointHeight uint64) {
 	}
 }
 
+// isLagging is false while the executor awaits the update that the checkpoint needs, since readiness must not delay that update.
+func (p *pipeline) isLagging() bool {
+	return p.lag.isLagging && p.worker.keys.HasEpoch(p.inbox.checkpoint.KeyEpoch)
+}
+
 // prefersTransfer reports whether a lagging executor should fetch the results of the blocks through the stable checkpoint.
 // It then decrypts, executes and signs none of them.
 func (p *pipeline) prefersTransfer() bool {
-	checkpoint := p.inbox.checkpoint
-	return p.lag.isLagging && checkpoint.Height > p.executed.height && p.worker.keys.HasEpoch(checkpoint.KeyEpoch)
+	return p.isLagging() && p.inbox.checkpoint.Height > p.executed.height
 }

@@ -384,7 +384,7 @@ func (p *pipeline) publishProgress(reached progress) {
 }
 
 func (p *pipeline) isReady() bool {
-	return p.hasWholeHistory() && !p.replica.IsFetching() && !p.lag.isLagging && p.readiness.IsReady() && p.inbox.isCaughtUp(p.progress.height) &&
+	return p.hasWholeHistory() && !p.replica.IsFetching() && !p.isLagging() && p.readiness.IsReady() && p.inbox.isCaughtUp(p.progress.height) &&
 		p.readiness.GetHolders().IsConfirmed() && p.progress.height >= p.worker.replayHeight && !p.lacksNeededHistory() && !p.precedesBase()
 }
 
@@ -402,8 +402,6 @@ func (p *pipeline) describeWait() string {
 		return fmt.Sprintf("its snapshot of block %d", p.progress.schedule.GetPending().GetHeight())
 	case p.isStorageWaiting(), p.failedRevision != 0:
 		return "the history of a dependency"
-	case p.lag.isLagging:
-		return fmt.Sprintf("its execution to reach block %d, which the cluster's other executors have passed", p.inbox.checkpoint.Height)
 	case p.isExecuting || len(p.unstored) > 0:
 	case p.run != nil:
 		missing := p.exchange.FindMissingShards()
@@ -426,6 +424,9 @@ func (p *pipeline) describeWait() string {
 		return "the cluster's other executors to confirm that they hold its checkpoint"
 	case p.lacksNeededHistory(), p.precedesBase():
 		return "every shard and dependent to pass the earliest position; run \"cordon retention advance\""
+	}
+	if p.isLagging() {
+		return fmt.Sprintf("its execution to reach block %d, which the cluster's other executors have passed", p.inbox.checkpoint.Height)
 	}
 	return ""
 }
