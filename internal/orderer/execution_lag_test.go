@@ -10,11 +10,11 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// checkExecutionLag has an orderer offer submissions for duration without admission, as a partner with faster executors
+// checkExecutionLag has an orderer offer submissions for a minute without admission, as a partner with faster executors
 // or a faulty orderer does. Each takes cost to execute, and they arrive at loadFactor times the executors' capacity.
-func checkExecutionLag(t *testing.T, encodeSubmission func(*testCluster) []byte, cost time.Duration, loadFactor int, duration, lagLimit time.Duration) error {
-	const submissionsPerBatch = 2
-	c := startCluster(t)
+func checkExecutionLag(t *testing.T, format ledger.Format, encodeSubmission func(*testCluster) []byte, cost time.Duration, loadFactor int) error {
+	const submissionsPerBatch, duration, lagLimit = 2, time.Minute, 15 * time.Second
+	c := startClusterWith(t, setFormat(buildDirectory(), format))
 	model := &executorModel{cluster: c, cost: cost}
 	origin := c.FindHost(ownCluster.Orderer((c.subject.self.Index() + 1) % len(c.orderers)))
 	var maxLag time.Duration
@@ -37,15 +37,22 @@ func checkExecutionLag(t *testing.T, encodeSubmission func(*testCluster) []byte,
 }
 
 // A transaction of 2,000 one-byte values declares about 0.25 ms of work, and takes 13 ms on 0.3 of a core.
+const wideWriteCost = 13 * time.Millisecond
+
+func encodeWideWrite(c *testCluster) []byte { return c.encodeSubmission(privateName, 30<<10, nil) }
+
 func TestWideWritesCannotOutrunSlowerExecutors(t *testing.T) {
-	encodeWideWrite := func(c *testCluster) []byte { return c.encodeSubmission(privateName, 30<<10, nil) }
 	require.SkipIfShort(t)
-	require.NoError(t, checkExecutionLag(t, encodeWideWrite, 13*time.Millisecond, 3, time.Minute, 15*time.Second))
+	require.NoError(t, checkExecutionLag(t, ledger.Format4, encodeWideWrite, wideWriteCost, 3))
+}
+
+func TestKnownBugWideWritesOutrunSlowerExecutorsInFormat3(t *testing.T) {
+	require.ExpectFailure(t, checkExecutionLag(t, ledger.Format3, encodeWideWrite, wideWriteCost, 3), "is unexecuted")
 }
 
 // No header declares the free steps of a call.
 func TestKnownBugFreeStepsOutrunExecutors(t *testing.T) {
 	const callCount = 256
 	encodeCalls := func(c *testCluster) []byte { return c.encodeCalls(callCount, 0) }
-	require.ExpectFailure(t, checkExecutionLag(t, encodeCalls, callCount*ledger.FreeSteps*slowestStepCost, 10, time.Minute, 15*time.Second), "is unexecuted")
+	require.ExpectFailure(t, checkExecutionLag(t, ledger.CurrentFormat, encodeCalls, callCount*ledger.FreeSteps*slowestStepCost, 10), "is unexecuted")
 }

@@ -14,4 +14,4 @@ The simulated lag now stays below 10 s.
 
 **Cost.** After an overload, blocks stay slower for up to 16 s. A faulty member can limit a shared collection to about 320 KiB per second and shard, instead of 5 MiB.
 
-**Tests.** `TestWideWritesCannotOutrunSlowerExecutors` and `TestMeasuredSlowdownExceeds32OnlyWithByteSlowdowns`.
+**Tests.** `TestWideWritesCannotOutrunSlowerExecutors` and `TestMeasuredSlowdownExceeds32OnlyWithByteSlowdowns`. `TestKnownBugWideWritesOutrunSlowerExecutorsInFormat3` shows what remains.
