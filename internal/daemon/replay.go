@@ -22,10 +22,8 @@ func PrepareReplay(configPath string) error {
 	if role == ledger.RoleFilter {
 		return errors.New("a filter has no store; it only has to stay stopped until every orderer and executor is prepared")
 	}
-	for _, collection := range c.directory.Collections {
-		if collection.LogRetention != nil || collection.FindApprovedRetention() != nil {
-			return fmt.Errorf("the log of collection %q has a retention, so it cannot be executed from its start; use \"cordon company restore\"", collection.Name)
-		}
+	if err := CheckReplay(c.directory); err != nil {
+		return err
 	}
 	lockFile, err := acquireLock(c.config.DataDirectory)
 	if err != nil {
@@ -44,6 +42,17 @@ func PrepareReplay(configPath string) error {
 		err = RewindStore(store, role, c.directory)
 	}
 	return errors.Join(err, store.Close())
+}
+
+// CheckReplay returns an error if a retention may have deleted the start of one of the logs.
+func CheckReplay(directory *ledger.Directory) error {
+	for _, collection := range directory.Collections {
+		// An added member has not approved the retention with which it joined.
+		if collection.LogRetention != nil || collection.FindApprovedRetention() != nil || ledger.NewGenesisHeader(collection).VersionRetention != nil {
+			return fmt.Errorf("the log of collection %q has a retention, so it cannot be executed from its start; use \"cordon company restore\"", collection.Name)
+		}
+	}
+	return nil
 }
 
 // RewindStore makes an orderer forget its checkpoints, or an executor its executed blocks. If all nodes of a cluster then

@@ -47,8 +47,11 @@ func (o *approvalOffer) listPending() (pending []*ledger.Approval) {
 }
 
 // isOfferable is false for a dependency that the log could not read. A member that the dependency lacks can never approve it, and must not learn its ID.
+// It is also false for one that the other members approve only with format 4.
 func (o *approvalOffer) isOfferable(change *ledger.Change) bool {
-	return change.AddedDependency == 0 || !o.log.frontiers.IsClosedTo(ledger.CollectionID(change.AddedDependency), o.log.committee.Members)
+	log, dependency := o.log, o.log.directory.FindCollection(ledger.CollectionID(change.AddedDependency))
+	return dependency == nil || !log.frontiers.IsClosedTo(dependency.ID, log.committee.Members) &&
+		(log.history.committed.GetRules().AdoptsAfterRemoval || log.collection.IsFoundingSubsetOf(dependency))
 }
 
 // buildMessage returns nil if no approval is pending. An orderer that has lost its voting record offers

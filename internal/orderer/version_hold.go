@@ -83,8 +83,8 @@ func (h *versionHold) sendRequest() {
 	isHeld := log.history.committed.HoldsVersions()
 	if isRequested != isHeld || !h.hasSent && (isRequested || h.isRequested) {
 		h.isRequested, h.hasSent = isRequested, true
-		voters := slices.DeleteFunc(log.listOtherVoters(), func(id ledger.NodeID) bool { return log.env.GetWireVersion(id) < wire.Version4 })
-		log.send(&wire.Message{Body: &wire.Message_VersionHold{VersionHold: &wire.VersionHold{IsRequested: isRequested}}}, voters...)
+		// Every voter of a log in format 4 knows the message. GetWireVersion does not show that for a peer without a connection.
+		log.send(&wire.Message{Body: &wire.Message_VersionHold{VersionHold: &wire.VersionHold{IsRequested: isRequested}}}, log.listOtherVoters()...)
 		h.handleRequest(log.self, isRequested)
 	}
 	if isRequested != isHeld {

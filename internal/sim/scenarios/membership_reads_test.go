@@ -324,7 +324,10 @@ func TestCollectionReadsADependencyThatLacksARemovedFounder(t *testing.T) {
 		s.removeAllBut(orders, 1, 2)
 		if format == ledger.Format3 {
 			s.requireTrue(len(s.GetOperator(1).Member.ListDependencyChanges()) == 0, "a approves a dependency with which v0.3.0 refuses the configuration")
-			return
+			s.GetOperator(1).ApproveFormatsThrough(ledger.Format4)
+			s.approveDependencies(1)
+			s.requireNoPendingChange(1)
+			s.GetOperator(2).ApproveFormatsThrough(ledger.Format4)
 		}
 		s.approveDependencies(1, 2)
 		s.commitBlocks(prices, 2)

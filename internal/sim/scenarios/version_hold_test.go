@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
@@ -157,4 +158,30 @@ func TestOutageOfAStartedMemberDelaysNoRead(t *testing.T) {
 		}
 		s.requireApplied(s.submitCopy(1, orders, all))
 	})
+}
+
+// e joins after the approval of the retention, so its orderers without a seat have never connected to another company.
+func TestHoldStartsAndEndsWithSeveralShards(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, sim.NewTopology(3, 0, 0, 0, "a+b+c+d", "a+b+c", "e"))
+	all, orders := s.FindCollection("a+b+c+d"), s.FindCollection("a+b+c")
+	s.startNodes()
+	s.retainVersionsOf(all)
+	s.joinCollection(all, 5)
+	joinCollection := require.Value(s.ApproveAddition(orders, 4))
+	s.waitUntilJoinBlock(orders, 4)
+	s.commitBlocks(orders, 1)
+	s.runUntil("the hold", func() bool { return s.getCommittedTip(all).HoldsVersions() })
+	s.requireNoError(joinCollection())
+	s.runUntil("the end of the hold", func() bool { return !s.getCommittedTip(all).HoldsVersions() })
+}
+
+// An added member has approved no retention. Its orderers must refuse a replay like its executors, before they discard their checkpoints.
+func TestAddedMemberRefusesAReplayUnderARetention(t *testing.T) {
+	s := startSingleNodeTiers(t, ledger.Format3, "a+b", "c")
+	collection := s.FindCollection("a+b")
+	s.retainVersionsOf(collection)
+	s.joinCollection(collection, 3)
+	err := daemon.CheckReplay(s.GetNode(ledger.ClusterID{Company: 3}.Orderer(0)).Directory)
+	s.requireTrue(err != nil && daemon.CheckReplay(s.GetDirectory(3)) == nil, "the check of the replay gives %v, expected a refusal only after the addition", err)
 }

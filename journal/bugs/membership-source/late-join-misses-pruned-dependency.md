@@ -14,6 +14,7 @@ In format 3 they order no such read meanwhile.
 **Failed attempt.** A voter that had seen a proposal of a hold stopped timing the leader. When the other voters restarted, that term never ended.
 A fixed delay of 30 s after a failed proposal then made every such restart cost that long, so the delay now doubles from 2 s.
 Format 3 first delayed reads for every member that a voter had not heard from. A model-run test showed that an upgrade during a partner's outage then blocks them, so it now needs a recorded absence (`TestOutageOfAStartedMemberDelaysNoRead`).
+The requests first went only to peers with a known wire version, which a peer without a connection lacks. A model-run test with several shards found holds that never started or ended (`TestHoldStartsAndEndsWithSeveralShards`).
 
 **Cost.** A late member delays erasure in the dependency at all members, until it starts or is removed. A hold takes two blocks, and each orderer repeats one small message to the voters every 16 s meanwhile.
 
