@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"time"
 
 	"pinegate.example/cordon/internal/executor/apply"
@@ -19,8 +20,10 @@ type erasureReport struct {
 	failedRevision uint64
 
 	basePosition, cleanPosition uint64
-	// hasCaughtUp is set once the scan has reached the stored blocks. Until then, the report stays at previousPosition.
-	hasCaughtUp bool
+	// firstTipHeight is where the scan first reached the stored blocks. hasCaughtUp is set
+	// once it has decided on those. Until then, the report stays at previousPosition.
+	firstTipHeight uint64
+	hasCaughtUp    bool
 	// previousPosition was reported when the base was replaced, and previousBasePosition is that base's.
 	previousPosition, previousBasePosition uint64
 }
@@ -69,8 +72,9 @@ func (p *pipeline) advanceCopyScan() {
 		// The scan takes at most half of a core.
 		pause := min(max(p.env.Now().Sub(start), 0), copyScanPeriod)
 		if scan.HasReached(height) {
-			r.hasCaughtUp, pause = true, copyScanPeriod
+			r.firstTipHeight, pause = cmp.Or(r.firstTipHeight, height), copyScanPeriod
 		}
+		r.hasCaughtUp = r.firstTipHeight != 0 && scan.HasDecided(r.firstTipHeight)
 		r.pauseTimer.Reset(pause)
 	})
 }

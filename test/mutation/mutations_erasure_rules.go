@@ -4,7 +4,7 @@ func init() {
 	const apply = "internal/executor/apply/"
 	mutations = append(mutations, []mutation{
 		disable("Erasure rule: a copied outcome holds the report", apply+"copy_scan.go", "outcome.Result != nil"),
-		disable("Erasure rule: staged values hold the report", apply+"copy_scan.go", "c.unexecutedCount > 0"),
+		disable("Erasure rule: staged values hold the report", apply+"copy_scan.go", "c.suspectCount > 0"),
 		disable("Erasure rule: a retry stages nothing", apply+"staging.go", "r.environment.Rules.CopiesNoErasableValues"),
 		disable("Erasure rule: an extension omits a pruned result", apply+"expiry.go", "r.environment.Rules.CopiesNoErasableValues"),
 		disable("Erasure rule: a closed collection erases", apply+"horizon.go", "r.environment.Rules.RetainsAfterClosure"),

@@ -39,32 +39,49 @@ type CopyScan struct {
 
 	// hasPurge is set if this shard has a purge through the base. Staged values are of this shard's keys.
 	hasPurge bool
-	// isExecuted has the keys of the staged values in the scanned blocks. It is true if the transaction
-	// of those first executed after the base. Each entry stands for at least one large transaction.
-	isExecuted      map[string]bool
-	unexecutedCount int
+	// stagingStates has the keys of the staged values in the scanned blocks. Each entry stands for a large transaction.
+	stagingStates map[string]stagingState
+	suspectCount  int
 	// recent holds the unexpired ones of those whose transaction has not executed, oldest first.
 	recent []stagedWrite
 }
 
+type stagingState uint8
+
+const (
+	// stagingPending values await their transaction.
+	stagingPending stagingState = iota
+	// stagingSuspect values have expired, or their transaction has loaded them and written no outcome. They may be a repetition's.
+	stagingSuspect
+	// stagingExecuted values belong to a transaction that first executed after the base.
+	stagingExecuted
+)
+
 type stagedWrite struct {
-	key           []byte
-	digest        ledger.Hash
-	expirySeconds uint64
+	key                   []byte
+	digest                ledger.Hash
+	height, expirySeconds uint64
 }
 
 // NewCopyScan returns a scan that has read nothing. base is the installed one.
 func NewCopyScan(loader Loader, base *wire.Snapshot) *CopyScan {
-	return &CopyScan{loader: loader, base: base, height: base.Height, cleanPosition: base.Position, isExecuted: map[string]bool{}}
+	return &CopyScan{loader: loader, base: base, height: base.Height, cleanPosition: base.Position, stagingStates: map[string]stagingState{}}
 }
 
-// GetCleanPosition returns the highest position through the base of whose erased values no scanned block has a copy.
-// Staged values do not name the transaction that they repeat, so they make it zero.
+// GetCleanPosition returns the highest position through the base of whose erased values the scan has found no copy.
+// Staged values do not name the transaction that they repeat, so suspect ones make it zero.
 func (c *CopyScan) GetCleanPosition() uint64 {
-	if c.unexecutedCount > 0 {
+	if c.suspectCount > 0 {
 		return 0
 	}
 	return c.cleanPosition
+}
+
+// HasDecided reports whether GetCleanPosition covers every write through height. Staged values need the blocks after them for that.
+func (c *CopyScan) HasDecided(height uint64) bool {
+	return c.HasReached(height) && !slices.ContainsFunc(c.recent, func(staged stagedWrite) bool {
+		return staged.height <= height && c.stagingStates[string(staged.key)] == stagingPending
+	})
 }
 
 // HasReached reports whether the scan covers the blocks through height.
@@ -98,32 +115,47 @@ func (c *CopyScan) scanBlock(header *ledger.Header, writes []*wire.RecordWrite) 
 		}
 		c.hasPurge, c.lastExpirySeconds = purgePosition > 0, nowSeconds+maxOutcomeSeconds
 	}
-	c.recent = slices.DeleteFunc(c.recent, func(staged stagedWrite) bool { return staged.expirySeconds < nowSeconds })
+	for ; len(c.recent) > 0 && c.recent[0].expirySeconds < nowSeconds; c.recent = c.recent[1:] {
+		c.advanceStaging(c.recent[0].key, stagingSuspect)
+	}
 	for _, write := range writes {
 		switch {
+		case records.Namespace(write.Namespace) == records.NamespaceExchange: // A load record.
+			c.advanceStaging(write.Key, stagingSuspect)
 		case records.Namespace(write.Namespace) != records.NamespaceExpiring:
 		case plan.IsOutcomeKey(write.Key):
 			if err := c.scanOutcome(write); err != nil {
 				return err
 			}
 		case plan.IsStagedKey(write.Key) && c.hasPurge && nowSeconds <= c.lastExpirySeconds && !header.GetRules().CopiesNoErasableValues:
-			c.scanStagedValues(write)
+			c.scanStagedValues(write, header.Height)
 		}
 	}
 	c.isComplete = nowSeconds > c.lastExpirySeconds+stagedValueSeconds
 	return nil
 }
 
-func (c *CopyScan) scanStagedValues(write *wire.RecordWrite) {
-	isExecuted, isKnown := c.isExecuted[string(write.Key)]
-	if !isKnown {
-		c.isExecuted[string(write.Key)] = false
-		c.unexecutedCount++
-	}
-	if expirySeconds, values := records.CutExpiry(write.Data); !isExecuted {
+func (c *CopyScan) scanStagedValues(write *wire.RecordWrite, height uint64) {
+	state := c.stagingStates[string(write.Key)]
+	if c.stagingStates[string(write.Key)] = state; state != stagingExecuted {
+		expirySeconds, values := records.CutExpiry(write.Data)
 		digest, _ := contract.ComputeStagedDigest(values) // Execution has checked the values.
-		c.recent = append(c.recent, stagedWrite{bytes.Clone(write.Key), digest, expirySeconds})
+		c.recent = append(c.recent, stagedWrite{bytes.Clone(write.Key), digest, height, expirySeconds})
 	}
+}
+
+// advanceStaging ignores an unknown key, and a state that precedes the present one.
+func (c *CopyScan) advanceStaging(key []byte, next stagingState) {
+	state, isKnown := c.stagingStates[string(key)]
+	switch {
+	case !isKnown || next <= state:
+		return
+	case next == stagingSuspect:
+		c.suspectCount++
+	case state == stagingSuspect:
+		c.suspectCount--
+	}
+	c.stagingStates[string(key)] = next
 }
 
 func (c *CopyScan) scanOutcome(write *wire.RecordWrite) error {
@@ -132,11 +164,11 @@ func (c *CopyScan) scanOutcome(write *wire.RecordWrite) error {
 	case err != nil || outcome.IsFence || isClaim(outcome):
 	case outcome.Position > c.base.Position:
 		c.recent = slices.DeleteFunc(c.recent, func(staged stagedWrite) bool {
-			if plan.IsStagedKeyOf(staged.key, write.Key, staged.digest) && !c.isExecuted[string(staged.key)] {
-				c.isExecuted[string(staged.key)] = true
-				c.unexecutedCount--
+			isExecuted := plan.IsStagedKeyOf(staged.key, write.Key, staged.digest)
+			if isExecuted {
+				c.advanceStaging(staged.key, stagingExecuted)
 			}
-			return c.isExecuted[string(staged.key)]
+			return isExecuted
 		})
 	default:
 		expirySeconds, _ := records.CutExpiry(write.Data)

@@ -45,6 +45,17 @@ func (c *rawClient) applyOperations(collection *ledger.Collection, idempotencyKe
 	return c.awaitApplied(c.sendDraft(collection, c.newDraft(idempotencyKey, operations...)), 0).Position
 }
 
+// applyEach returns the position of the last of transactions.
+func (c *rawClient) applyEach(collection *ledger.Collection, transactions ...*contract.Transaction) (position uint64) {
+	for _, transaction := range transactions {
+		draft := c.newDraft("replaced", newRead(0, c.findKey(0)))
+		draft.Transactions[0] = transaction
+		draft.Cluster.Shard, draft.IsCrossShard = transaction.Locate(c.Parameters.ShardCount)
+		position = c.awaitApplied(c.sendDraft(collection, draft), 0).Position
+	}
+	return position
+}
+
 func newPutOf(key, value []byte) *wire.Operation {
 	return &wire.Operation{Kind: &wire.Operation_Put{Put: &wire.Put{Key: key, Value: value}}}
 }
@@ -70,15 +81,7 @@ func TestErasureIsReportedOnlyAfterStagedValuesOfRetryAreGone(t *testing.T) {
 		c, value := s.allowPurges(collection), bytes.Repeat(erasedValue, 1000)
 		draft := c.newDraft("admission", newPutOf(c.findKey(0), value), newPutOf(c.findKey(1), value))
 		staged := draft.Transactions[0].Stage()
-		applyStaged := func() (position uint64) {
-			for _, transaction := range append(staged.BuildStagedValues(2), staged) {
-				draft = c.newDraft("admission", newRead(0, c.findKey(0)))
-				draft.Transactions[0] = transaction
-				draft.Cluster.Shard, draft.IsCrossShard = transaction.Locate(2)
-				position = c.awaitApplied(c.sendDraft(collection, draft), 0).Position
-			}
-			return position
-		}
+		applyStaged := func() uint64 { return c.applyEach(collection, append(staged.BuildStagedValues(2), staged)...) }
 		firstPosition := applyStaged()
 		purgePosition := c.applyOperations(collection, "purge", contract.NewPurge(c.findKey(0)), contract.NewPurge(c.findKey(1)))
 		// The next block starts a step of the horizon.
@@ -98,6 +101,38 @@ func TestErasureIsReportedOnlyAfterStagedValuesOfRetryAreGone(t *testing.T) {
 			t.Errorf("the erasure waited for the retry: %t", isDelayed)
 		}
 	})
+}
+
+func TestStagedValuesInFlightWithdrawNoErasureReport(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, newTopologyInFormat(ledger.Format3, 2, "a"))
+	collection, executor := s.FindCollection("a"), firstCluster.Executor(0)
+	s.startNodes()
+	c := s.allowPurges(collection)
+	stageValue := func(idempotencyKey string, value []byte) *contract.Transaction {
+		value = bytes.Repeat(value, 20_000/len(value))
+		return c.newDraft(idempotencyKey, newPutOf(c.findKey(0), value), newPutOf(c.findKey(1), value)).Transactions[0].Stage()
+	}
+	purged, later := stageValue("purged", erasedValue), stageValue("later", []byte("other"))
+	c.applyEach(collection, append(purged.BuildStagedValues(2), purged)...)
+	purgePosition := c.applyOperations(collection, "purge", contract.NewPurge(c.findKey(0)), contract.NewPurge(c.findKey(1)))
+	s.runUntilErased(executor, collection, purgePosition, func() { s.passCheckpoints(collection, 1) })
+	requireReport := func(expected bool, step string) {
+		s.runFor(time.Second)
+		position := s.getStatus(executor, collection).ErasedPosition
+		s.requireTrue(position >= purgePosition == expected, "after %s, the erased position is %d", step, position)
+	}
+	c.applyEach(collection, later.BuildStagedValues(2)...)
+	requireReport(true, "staging")
+	c.applyEach(collection, later)
+	requireReport(true, "the transaction")
+
+	c.applyEach(collection, purged.BuildStagedValues(2)...)
+	draft := c.newDraft("replaced", newPutOf(c.findKey(0), nil), newPutOf(c.findKey(1), nil))
+	draft.Transactions[0] = purged
+	draft.Cluster.Shard, _ = purged.Locate(2)
+	c.awaitNotExecuted(c.sendDraft(collection, draft), 0, wire.Reason_REASON_HISTORY_PRUNED)
+	requireReport(false, "a retry of the purged values")
 }
 
 func TestRepeatedReuseOfKeyDoesNotPreventErasure(t *testing.T) {

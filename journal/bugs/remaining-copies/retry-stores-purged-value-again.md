@@ -9,8 +9,11 @@
 **Fix.** In format 4 it stores none if it has that outcome. In format 3, [the scan after a base](reused-key-delays-erasure.md) finds staged values whose transaction did not execute after that base.
 Their key does not name the outcome, so a shard with a purge then reports no erasure until the next base.
 
+**Failed attempt.** The first version counted staged values from their own block on. A model-run test showed that ordinary large writes then withdrew the report while they were in flight.
+They now count once their transaction has loaded them without executing, or once they have expired. The first report of a base waits for that decision.
+
 **Rejected.** Looking the outcome up in the base: a base omits the outcomes that expire within the retention.
 
 **Cost.** One more lookup per staged part. In format 3, an abandoned staging also delays the report.
 
-**Test.** `TestErasureIsReportedOnlyAfterStagedValuesOfRetryAreGone`, in both formats and with restarts.
+**Test.** `TestErasureIsReportedOnlyAfterStagedValuesOfRetryAreGone`, in both formats and with restarts. `TestStagedValuesInFlightWithdrawNoErasureReport`.
