@@ -90,7 +90,7 @@ func (e *DeliveryError) Unwrap() error { return e.Cause }
 
 // NeedsOperator reports whether a closure blocks the message, so that repeating the delivery does not complete it.
 func (e *DeliveryError) NeedsOperator() bool {
-	return errors.Is(e.Cause, ErrMinorityClosure) || errors.Is(e.Cause, ErrRefundNeedsUpgrade)
+	return errors.Is(e.Cause, ErrMinorityClosure) || errors.Is(e.Cause, ErrRefundNeedsUpgrade) || errors.Is(e.Cause, ErrVerdictNeedsPartner)
 }
 
 // SubmitAndDeliver is Submit followed by DeliverMessages. It returns the receipt with a *DeliveryError too.

@@ -24,6 +24,8 @@ const redeliveryInterval = time.Minute
 var (
 	ErrMinorityClosure = errors.New("this company's copy was closed by a minority of the members, so it attests no message or verdict; " +
 		`the members of both ends must settle the message as docs/transfers.md describes under "Closures and removals"`)
+	ErrVerdictNeedsPartner = errors.New("the source is closed, and its on_verdict sends a message that another signer would have to attest; " +
+		"the members of that message's destination must apply it by hand")
 	ErrRefundNeedsUpgrade = errors.New("the message is rejected, and a closed source refunds it only from format 4 on; approve that format")
 )
 
@@ -151,6 +153,9 @@ func (t *transfer) deliverToSource(ctx context.Context, source, destination inst
 	}, nil)
 	if getRefusalReason(err) != ReasonCollectionClosed {
 		return record, err
+	}
+	if refusal, _ := errors.AsType[*RefusedError](err); refusal.Receipt.Message != "" {
+		return nil, fmt.Errorf("collection %q: %w", source.target.Name, ErrVerdictNeedsPartner)
 	}
 	if verdict == wire.MessageVerdict_MESSAGE_VERDICT_ACCEPTED {
 		return &wire.MessageRecord{}, nil // The source cannot record the verdict, and has nothing to refund.

@@ -158,6 +158,9 @@ func (e *execution) executeDelivery(call *wire.Call, result *wire.Result) *wire.
 	if refusal := apply(d, d.end.GetSignerBit(company.Name), reference, record, runHandler); refusal != nil {
 		return refusal
 	}
+	if refusal := e.checkSentMessages(call, company.Name, references[:handlerKeyCount]); refusal != nil {
+		return refusal
+	}
 	record.Reset()
 	_ = record.UnmarshalVTUnsafe(e.records[reference].GetData())
 	value := &wire.Value{Exists: bytes.Equal(record.Id, d.messageID)}
@@ -191,6 +194,26 @@ func (e *execution) checkChannelsAreUsable(call *wire.Call) *wire.Result {
 	for _, end := range installed.program.Channels {
 		if removed := listNonmemberSigners(end, members); len(removed) > 0 && end.HasOutboxKey(declaredKeys) {
 			return buildRefusal(wire.Reason_REASON_CONTRACT_FAILED, fmt.Sprintf("channel %+q is closed, since its signer %s was removed from the collection", end.Name, removed[0]))
+		}
+	}
+	return nil
+}
+
+// checkSentMessages refuses a delivery to the closed copy of owner whose handler has sent a message that needs another signer.
+// No other copy has that message, so it could never be delivered. references are those of the handler's keys.
+func (e *execution) checkSentMessages(call *wire.Call, owner string, references []uint16) *wire.Result {
+	if !e.RejectsMessages || !e.Rules.SettlesAfterClosure {
+		return nil
+	}
+	var sentKeys [][]byte
+	for _, reference := range references {
+		if record := e.records[reference]; e.keys[reference].IsMessage && record.GetExists() && record.Position == e.Position {
+			sentKeys = append(sentKeys, e.keys[reference].Name)
+		}
+	}
+	for _, end := range e.Registry.installed[call.Contract].program.Channels {
+		if others := end.ListMissingSigners(end.GetSignerBit(owner)); len(others) > 0 && end.HasOutboxKey(sentKeys) {
+			return buildRefusal(wire.Reason_REASON_COLLECTION_CLOSED, fmt.Sprintf("the handler sends on channel %+q, whose signer %s has another copy", end.Name, others[0]))
 		}
 	}
 	return nil

@@ -1,10 +1,13 @@
 package contract
 
 import (
+	"bytes"
+	"errors"
 	"strings"
 	"testing"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -51,4 +54,34 @@ func TestRestoredClosedCollectionRepeatsOnlyDeliveriesWithoutMessages(t *testing
 			source.requireBalance("0")
 		}
 	}
+}
+
+// settleWithReturn closes a source whose on_verdict sends the amount on, and returns it with the result of the verdict's delivery.
+func settleWithReturn(t *testing.T) (source *channelEnd, message *wire.MessageRecord, result string) {
+	source, _ = newChannelEnds(t)
+	returning := strings.NewReplacer(
+		`def settle_keys(verdict): return [`, `def settle_keys(verdict): return [send("c", "return"), `,
+		`add(ctx, 0 if verdict["accepted"] else verdict["data"])`, `ctx.send("c", "return", verdict["data"])`,
+	).Replace(bankSource)
+	source.install("bank", returning+source.FormatDeclaration())
+	message = source.sendAmount(5)
+	source.env.RejectsMessages = true
+	return source, message, source.submit(1, source.buildDelivery(1, message, rejected))
+}
+
+func TestClosedSourceSendsNoMessageThatNeedsAnotherSigner(t *testing.T) {
+	source, message, result := settleWithReturn(t)
+	requirePrefix(t, result, `REASON_COLLECTION_CLOSED the handler sends on channel "c", whose signer second`)
+	if !bytes.Equal(source.getMessageRecord(source.BuildOutboxKey("name")).Id, message.Id) {
+		t.Error("the message is no longer open")
+	}
+}
+
+// The second signer's copy cannot get the verdict, or would send the return under another ID.
+func TestKnownBugClosedSourceCannotReturnGoodsThroughAnotherSigner(t *testing.T) {
+	var violation error
+	if _, _, result := settleWithReturn(t); result != "applied" {
+		violation = errors.New("the rejected amount stays in transit: " + result)
+	}
+	require.ExpectFailure(t, violation, "stays in transit: REASON_COLLECTION_CLOSED")
 }
