@@ -44,7 +44,7 @@ func newCompanyCommand() *cobra.Command {
 	return newGroupCommand("company", "Provision one company's keys and machines",
 		newCompanyInitCommand(), newManifestCommand(), newAddPeerCommand(), newBundleCommand(),
 		newReplaceNodeCommand(), newReplaceExecutorCommand(), newFinishReshareCommand(), newUpdateCommand(), newConfirmCommand(),
-		newCompanyStatusCommand(), newRecoverCommand(), newCompanyRestoreCommand())
+		newCompanyStatusCommand(), newRecoverCommand(), newCompanyRestoreCommand(), newResumeClientsCommand())
 }
 
 func newCompanyInitCommand() *cobra.Command {

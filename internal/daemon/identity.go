@@ -37,9 +37,18 @@ func (d *daemon) checkStoreIdentity(store kv.Store) error {
 
 // renewStoreIdentity only logs a failure, as on a full disk. The previous file then stays.
 func (d *daemon) renewStoreIdentity() {
-	if err := writeIdentityFile(d.config.DataDirectory, readFileIdentity); err != nil {
+	if err := WriteIdentityFile(d.config.DataDirectory); err != nil {
 		d.logger.Warn("keeping the data directory's identity file", "cause", err)
 	}
+}
+
+// WriteIdentityFile makes directory count as the original.
+func WriteIdentityFile(directory string) error { return writeIdentityFile(directory, readFileIdentity) }
+
+// IsOriginalDirectory reports whether directory has an identity file, and is no copy.
+func IsOriginalDirectory(directory string) (bool, error) {
+	isCopy, err := isCopiedDirectory(directory)
+	return !isCopy && !durable.IsAbsent(filepath.Join(directory, IdentityFileName)), err
 }
 
 // isCopiedDirectory returns false for a directory without an identity file, such as a new one.

@@ -20,8 +20,8 @@ func CheckRestorePlan(backend kv.Store, directory *ledger.Directory, plan *wire.
 	if height := ledger.GetCheckpointHeight(plan.Checkpoint) - plan.SiblingLag; height < minHeight {
 		return fmt.Errorf("the retention has deleted versions that the blocks after %d may read; restore this executor from an earlier backup", height)
 	}
-	if plan.MinHeight == 0 {
-		return nil
+	if err := checkLostPurges(store, collection, plan); err != nil || plan.MinHeight == 0 {
+		return err
 	}
 	stored, err := ReadProgress(store, collection.ID)
 	if err == nil && stored.Height < plan.MinHeight {

@@ -28,6 +28,9 @@ func ReportCollection(store *records.Store, directory *ledger.Directory, collect
 	if err == nil {
 		report.MinResumeHeight, err = findMinResumeHeight(store, directory, collection)
 	}
+	if err == nil {
+		err = reportPurges(store, collection, report)
+	}
 	return report, err
 }
 

@@ -30,7 +30,7 @@ func storeBlock(t *testing.T, store *records.Store, height, position uint64, wri
 	}
 	require.NoError(t, store.Update(scannedCollection, func(batch *records.Batch) {
 		batch.PutWrites(height, writes)
-		batch.PutBlock(height, wire.Encode(&wire.BlockRecord{Header: wire.Encode(&wire.Header{Height: height, FirstPosition: position})}))
+		batch.PutBlock(height, wire.Encode(&wire.BlockRecord{Header: wire.Encode(&wire.Header{Height: height, FirstPosition: position}), Writes: writes}))
 		batch.PutProgress(wire.Encode(&wire.ExecutorProgress{Height: height, Position: position}))
 	}))
 }

@@ -48,7 +48,7 @@ func (n *Network) admitClient(s *session) {
 	}
 	n.clients.count++
 	certificate := s.tls.ConnectionState().PeerCertificates[0]
-	n.links[id] = &link{peer: id, isRevoked: n.revokedClients.containsCertificate(certificate), hidden: FindHiddenCollections(n.directory, certificate)}
+	n.links[id] = &link{peer: id, isRevoked: n.isRejectedClient(certificate), hidden: FindHiddenCollections(n.directory, certificate)}
 	n.attachSession(n.links[id], s, n.getNextGreeting().encode())
 }
 

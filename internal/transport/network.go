@@ -54,8 +54,9 @@ type Network struct {
 	lastGreeting greeting
 	clients      clientAccounts
 	// revokedClients may connect, but not submit.
-	revokedClients FingerprintSet
-	notices        revocationNotices
+	revokedClients   FingerprintSet
+	clientSuspension *wire.ClientSuspension
+	notices          revocationNotices
 	// unflushed have output for Flush, and undelivered have input for Poll.
 	unflushed, undelivered []*connection
 	// monitored await the next stall check.
@@ -95,6 +96,9 @@ func Listen(config *wire.NodeConfig, directory *ledger.Directory, logger *slog.L
 	var err error
 	if n.routes, err = newRouteTable(config.Wiring); err != nil {
 		return nil, fmt.Errorf("invalid wiring: %w", err)
+	}
+	if n.clientSuspension = MergeSuspensions(nil, config.ClientSuspension); n.clientSuspension != nil {
+		logger.Warn(`refusing the clients from before the last restore, until an update follows "cordon company resume-clients"`)
 	}
 	if n.revokedClients, err = ParseFingerprints(config.RevokedCertificates); err != nil {
 		return nil, err

@@ -83,7 +83,7 @@ func (n *Network) handleRevocationNotice(c *connection, notice *wire.Certificate
 			if n.isOwnOrdererLink(l) {
 				n.sendRevocationNotices(l, notice)
 			} else if l.peer.Role() == ledger.RoleClient && l.connection != nil {
-				l.isRevoked = n.revokedClients.containsCertificate(l.connection.tls.ConnectionState().PeerCertificates[0])
+				l.isRevoked = n.isRejectedClient(l.connection.tls.ConnectionState().PeerCertificates[0])
 			}
 		}
 	}

@@ -60,6 +60,27 @@ func (s FingerprintSet) containsCertificate(certificate *x509.Certificate) bool 
 	return s[ComputeKeyFingerprint(certificate)] || s[ComputeNameFingerprint(certificate.Subject.CommonName, issuedAt)]
 }
 
+// isRejectedClient reports whether the holder of certificate is revoked or suspended.
+func (n *Network) isRejectedClient(certificate *x509.Certificate) bool {
+	return n.revokedClients.containsCertificate(certificate) || isSuspended(n.clientSuspension, certificate)
+}
+
+func isSuspended(suspension *wire.ClientSuspension, certificate *x509.Certificate) bool {
+	return suspension != nil && !suspension.IsLifted && certificate.NotBefore.Add(certificateBackdating).Unix() <= suspension.LastIssueSeconds
+}
+
+// MergeSuspensions returns the suspension that is in force after update, or nil. An update without one lifts nothing,
+// since it may come from an older copy of the company directory.
+func MergeSuspensions(current, update *wire.ClientSuspension) *wire.ClientSuspension {
+	if update != nil && update.LastIssueSeconds >= current.GetLastIssueSeconds() {
+		current = update
+	}
+	if current.GetIsLifted() {
+		return nil
+	}
+	return current
+}
+
 // rejectSubmission answers in place of the orderer. A refused connection would look like an outage to the client.
 func (n *Network) rejectSubmission(client ledger.NodeID, message *wire.Message, reason wire.RejectionReason) {
 	id := ledger.ComputeSubmissionID(message.GetSubmission())

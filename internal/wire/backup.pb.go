@@ -153,7 +153,7 @@ func (x *BackupFile) GetChunkHashes() []byte {
 	return nil
 }
 
-// StoreReport says what a backup or a stopped node's store holds at least. It has no record and no secret.
+// StoreReport says what a backup or a stopped node's store holds at least. It has no value of a record, and no secret.
 type StoreReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -265,7 +265,7 @@ func (x *StoreReport) GetRestartPosition() uint64 {
 	return 0
 }
 
-// CollectionReport is one collection's part of a StoreReport. An executor sets only the first three fields, the name and min_resume_height.
+// CollectionReport is one collection's part of a StoreReport. An executor sets only the first three fields, the name and the fields from min_resume_height on.
 type CollectionReport struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection uint64                 `protobuf:"fixed64,1,opt,name=collection,proto3" json:"collection,omitempty"`
@@ -295,8 +295,12 @@ type CollectionReport struct {
 	// The lowest checkpoint from which any shard can execute again with this executor's store. The blocks after an earlier one may
 	// read versions that a base has deleted. A running executor considers only the collection's own base, and not its dependencies'.
 	MinResumeHeight uint64 `protobuf:"varint,15,opt,name=min_resume_height,json=minResumeHeight,proto3" json:"min_resume_height,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only from a stopped executor: the purges in its blocks, latest first, up to a limit.
+	Purges []*PurgedKey `protobuf:"bytes,16,rep,name=purges,proto3" json:"purges,omitempty"`
+	// The position of the latest purge that the limit omits, or zero.
+	OmittedPurgePosition uint64 `protobuf:"varint,17,opt,name=omitted_purge_position,json=omittedPurgePosition,proto3" json:"omitted_purge_position,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CollectionReport) Reset() {
@@ -434,6 +438,73 @@ func (x *CollectionReport) GetMinResumeHeight() uint64 {
 	return 0
 }
 
+func (x *CollectionReport) GetPurges() []*PurgedKey {
+	if x != nil {
+		return x.Purges
+	}
+	return nil
+}
+
+func (x *CollectionReport) GetOmittedPurgePosition() uint64 {
+	if x != nil {
+		return x.OmittedPurgePosition
+	}
+	return 0
+}
+
+// PurgedKey is the last purge of one key.
+type PurgedKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgedKey) Reset() {
+	*x = PurgedKey{}
+	mi := &file_cordon_v1_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgedKey) ProtoMessage() {}
+
+func (x *PurgedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgedKey.ProtoReflect.Descriptor instead.
+func (*PurgedKey) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PurgedKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *PurgedKey) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // RestorePlan is what "cordon company restore" asks of one orderer or executor before its next start.
 type RestorePlan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -447,7 +518,7 @@ type RestorePlan struct {
 
 func (x *RestorePlan) Reset() {
 	*x = RestorePlan{}
-	mi := &file_cordon_v1_backup_proto_msgTypes[4]
+	mi := &file_cordon_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +530,7 @@ func (x *RestorePlan) String() string {
 func (*RestorePlan) ProtoMessage() {}
 
 func (x *RestorePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_backup_proto_msgTypes[4]
+	mi := &file_cordon_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +543,7 @@ func (x *RestorePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePlan.ProtoReflect.Descriptor instead.
 func (*RestorePlan) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_cordon_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RestorePlan) GetFormatVersion() uint32 {
@@ -509,14 +580,16 @@ type CollectionPlan struct {
 	// The header and the certificate of a restart.
 	Restart *Block `protobuf:"bytes,5,opt,name=restart,proto3" json:"restart,omitempty"`
 	// For an executor: how far the lowest checkpoint of any shard is below this cluster's.
-	SiblingLag    uint64 `protobuf:"varint,6,opt,name=sibling_lag,json=siblingLag,proto3" json:"sibling_lag,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SiblingLag uint64 `protobuf:"varint,6,opt,name=sibling_lag,json=siblingLag,proto3" json:"sibling_lag,omitempty"`
+	// For an executor: the position of the shard's last purge that the plan has told the operator to repeat, or zero.
+	ReportedPurgePosition uint64 `protobuf:"varint,7,opt,name=reported_purge_position,json=reportedPurgePosition,proto3" json:"reported_purge_position,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *CollectionPlan) Reset() {
 	*x = CollectionPlan{}
-	mi := &file_cordon_v1_backup_proto_msgTypes[5]
+	mi := &file_cordon_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +601,7 @@ func (x *CollectionPlan) String() string {
 func (*CollectionPlan) ProtoMessage() {}
 
 func (x *CollectionPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_backup_proto_msgTypes[5]
+	mi := &file_cordon_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +614,7 @@ func (x *CollectionPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionPlan.ProtoReflect.Descriptor instead.
 func (*CollectionPlan) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CollectionPlan) GetCollection() uint64 {
@@ -586,6 +659,13 @@ func (x *CollectionPlan) GetSiblingLag() uint64 {
 	return 0
 }
 
+func (x *CollectionPlan) GetReportedPurgePosition() uint64 {
+	if x != nil {
+		return x.ReportedPurgePosition
+	}
+	return 0
+}
+
 var File_cordon_v1_backup_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_backup_proto_rawDesc = "" +
@@ -614,7 +694,7 @@ const file_cordon_v1_backup_proto_rawDesc = "" +
 	"\tnode_name\x18\a \x01(\tR\bnodeName\x12\x1f\n" +
 	"\vshard_count\x18\b \x01(\rR\n" +
 	"shardCount\x12)\n" +
-	"\x10restart_position\x18\t \x01(\x04R\x0frestartPosition\"\xbc\x04\n" +
+	"\x10restart_position\x18\t \x01(\x04R\x0frestartPosition\"\xa0\x05\n" +
 	"\x10CollectionReport\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -635,11 +715,16 @@ const file_cordon_v1_backup_proto_rawDesc = "" +
 	"\vvector_base\x18\x0e \x01(\v2\x13.cordon.v1.DeliveryR\n" +
 	"vectorBase\x12\x18\n" +
 	"\ahorizon\x18\r \x01(\x04R\ahorizon\x12*\n" +
-	"\x11min_resume_height\x18\x0f \x01(\x04R\x0fminResumeHeight\"\x8d\x01\n" +
+	"\x11min_resume_height\x18\x0f \x01(\x04R\x0fminResumeHeight\x12,\n" +
+	"\x06purges\x18\x10 \x03(\v2\x14.cordon.v1.PurgedKeyR\x06purges\x124\n" +
+	"\x16omitted_purge_position\x18\x11 \x01(\x04R\x14omittedPurgePosition\"9\n" +
+	"\tPurgedKey\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\x8d\x01\n" +
 	"\vRestorePlan\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12;\n" +
-	"\vcollections\x18\x03 \x03(\v2\x19.cordon.v1.CollectionPlanR\vcollections\"\xa0\x02\n" +
+	"\vcollections\x18\x03 \x03(\v2\x19.cordon.v1.CollectionPlanR\vcollections\"\xd8\x02\n" +
 	"\x0eCollectionPlan\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -652,7 +737,8 @@ const file_cordon_v1_backup_proto_rawDesc = "" +
 	"\x11max_stored_height\x18\x04 \x01(\x04H\x00R\x0fmaxStoredHeight\x88\x01\x01\x12*\n" +
 	"\arestart\x18\x05 \x01(\v2\x10.cordon.v1.BlockR\arestart\x12\x1f\n" +
 	"\vsibling_lag\x18\x06 \x01(\x04R\n" +
-	"siblingLagB\x14\n" +
+	"siblingLag\x126\n" +
+	"\x17reported_purge_position\x18\a \x01(\x04R\x15reportedPurgePositionB\x14\n" +
 	"\x12_max_stored_heightB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
@@ -667,34 +753,36 @@ func file_cordon_v1_backup_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_backup_proto_rawDescData
 }
 
-var file_cordon_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_cordon_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_cordon_v1_backup_proto_goTypes = []any{
 	(*BackupManifest)(nil),   // 0: cordon.v1.BackupManifest
 	(*BackupFile)(nil),       // 1: cordon.v1.BackupFile
 	(*StoreReport)(nil),      // 2: cordon.v1.StoreReport
 	(*CollectionReport)(nil), // 3: cordon.v1.CollectionReport
-	(*RestorePlan)(nil),      // 4: cordon.v1.RestorePlan
-	(*CollectionPlan)(nil),   // 5: cordon.v1.CollectionPlan
-	(*Signature)(nil),        // 6: cordon.v1.Signature
-	(*StableCheckpoint)(nil), // 7: cordon.v1.StableCheckpoint
-	(*Delivery)(nil),         // 8: cordon.v1.Delivery
-	(*Block)(nil),            // 9: cordon.v1.Block
+	(*PurgedKey)(nil),        // 4: cordon.v1.PurgedKey
+	(*RestorePlan)(nil),      // 5: cordon.v1.RestorePlan
+	(*CollectionPlan)(nil),   // 6: cordon.v1.CollectionPlan
+	(*Signature)(nil),        // 7: cordon.v1.Signature
+	(*StableCheckpoint)(nil), // 8: cordon.v1.StableCheckpoint
+	(*Delivery)(nil),         // 9: cordon.v1.Delivery
+	(*Block)(nil),            // 10: cordon.v1.Block
 }
 var file_cordon_v1_backup_proto_depIdxs = []int32{
-	2, // 0: cordon.v1.BackupManifest.report:type_name -> cordon.v1.StoreReport
-	1, // 1: cordon.v1.BackupManifest.files:type_name -> cordon.v1.BackupFile
-	3, // 2: cordon.v1.StoreReport.collections:type_name -> cordon.v1.CollectionReport
-	6, // 3: cordon.v1.CollectionReport.attestations:type_name -> cordon.v1.Signature
-	7, // 4: cordon.v1.CollectionReport.checkpoints:type_name -> cordon.v1.StableCheckpoint
-	8, // 5: cordon.v1.CollectionReport.vector_base:type_name -> cordon.v1.Delivery
-	5, // 6: cordon.v1.RestorePlan.collections:type_name -> cordon.v1.CollectionPlan
-	7, // 7: cordon.v1.CollectionPlan.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	9, // 8: cordon.v1.CollectionPlan.restart:type_name -> cordon.v1.Block
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: cordon.v1.BackupManifest.report:type_name -> cordon.v1.StoreReport
+	1,  // 1: cordon.v1.BackupManifest.files:type_name -> cordon.v1.BackupFile
+	3,  // 2: cordon.v1.StoreReport.collections:type_name -> cordon.v1.CollectionReport
+	7,  // 3: cordon.v1.CollectionReport.attestations:type_name -> cordon.v1.Signature
+	8,  // 4: cordon.v1.CollectionReport.checkpoints:type_name -> cordon.v1.StableCheckpoint
+	9,  // 5: cordon.v1.CollectionReport.vector_base:type_name -> cordon.v1.Delivery
+	4,  // 6: cordon.v1.CollectionReport.purges:type_name -> cordon.v1.PurgedKey
+	6,  // 7: cordon.v1.RestorePlan.collections:type_name -> cordon.v1.CollectionPlan
+	8,  // 8: cordon.v1.CollectionPlan.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	10, // 9: cordon.v1.CollectionPlan.restart:type_name -> cordon.v1.Block
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_backup_proto_init() }
@@ -704,14 +792,14 @@ func file_cordon_v1_backup_proto_init() {
 	}
 	file_cordon_v1_consensus_proto_init()
 	file_cordon_v1_ledger_proto_init()
-	file_cordon_v1_backup_proto_msgTypes[5].OneofWrappers = []any{}
+	file_cordon_v1_backup_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_backup_proto_rawDesc), len(file_cordon_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1798,6 +1798,8 @@ type NodeConfig struct {
 	Revision uint64 `protobuf:"varint,16,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Orderers only. The concatenated 16-byte fingerprints of the TLS certificates of revoked clients.
 	RevokedCertificates []byte `protobuf:"bytes,40,opt,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
+	// Orderers only. A node's own configuration has it only until it is lifted.
+	ClientSuspension *ClientSuspension `protobuf:"bytes,41,opt,name=client_suspension,json=clientSuspension,proto3" json:"client_suspension,omitempty"`
 	// Executors only. The time of the company directory's last recovery before that update, or zero.
 	RecoveryTimeNs int64 `protobuf:"varint,32,opt,name=recovery_time_ns,json=recoveryTimeNs,proto3" json:"recovery_time_ns,omitempty"`
 	// Orderers only. Only v0.2.0 writes and uses these.
@@ -1971,6 +1973,13 @@ func (x *NodeConfig) GetRevision() uint64 {
 func (x *NodeConfig) GetRevokedCertificates() []byte {
 	if x != nil {
 		return x.RevokedCertificates
+	}
+	return nil
+}
+
+func (x *NodeConfig) GetClientSuspension() *ClientSuspension {
+	if x != nil {
+		return x.ClientSuspension
 	}
 	return nil
 }
@@ -2861,6 +2870,62 @@ func (x *ClientProfile) GetNeedsUpgradedClient() bool {
 	return false
 }
 
+// ClientSuspension makes orderers treat the clients from before a restore as revoked, until the operator has repeated
+// the revocations and purges that it may have lost.
+type ClientSuspension struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The Unix time of the restore. It covers the certificates that were issued through that second.
+	LastIssueSeconds int64 `protobuf:"varint,1,opt,name=last_issue_seconds,json=lastIssueSeconds,proto3" json:"last_issue_seconds,omitempty"`
+	// Ends this suspension and every earlier one.
+	IsLifted      bool `protobuf:"varint,2,opt,name=is_lifted,json=isLifted,proto3" json:"is_lifted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientSuspension) Reset() {
+	*x = ClientSuspension{}
+	mi := &file_cordon_v1_config_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientSuspension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientSuspension) ProtoMessage() {}
+
+func (x *ClientSuspension) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientSuspension.ProtoReflect.Descriptor instead.
+func (*ClientSuspension) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ClientSuspension) GetLastIssueSeconds() int64 {
+	if x != nil {
+		return x.LastIssueSeconds
+	}
+	return 0
+}
+
+func (x *ClientSuspension) GetIsLifted() bool {
+	if x != nil {
+		return x.IsLifted
+	}
+	return false
+}
+
 var File_cordon_v1_config_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_config_proto_rawDesc = "" +
@@ -3028,7 +3093,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\amac_key\x18\x02 \x01(\fR\x06macKey\x12\x16\n" +
 	"\x06scalar\x18\x03 \x01(\fR\x06scalar\x12+\n" +
 	"\x11verification_keys\x18\x04 \x03(\fR\x10verificationKeys\x12\"\n" +
-	"\rmac_key_check\x18\x05 \x01(\fR\vmacKeyCheck\"\xc8\a\n" +
+	"\rmac_key_check\x18\x05 \x01(\fR\vmacKeyCheck\"\x92\b\n" +
 	"\n" +
 	"NodeConfig\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
@@ -3050,7 +3115,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x10development_mode\x18\x0e \x01(\bR\x0fdevelopmentMode\x12)\n" +
 	"\x10operator_address\x18\x0f \x01(\tR\x0foperatorAddress\x12\x1a\n" +
 	"\brevision\x18\x10 \x01(\x04R\brevision\x121\n" +
-	"\x14revoked_certificates\x18( \x01(\fR\x13revokedCertificates\x12(\n" +
+	"\x14revoked_certificates\x18( \x01(\fR\x13revokedCertificates\x12H\n" +
+	"\x11client_suspension\x18) \x01(\v2\x1b.cordon.v1.ClientSuspensionR\x10clientSuspension\x12(\n" +
 	"\x10recovery_time_ns\x18  \x01(\x03R\x0erecoveryTimeNs\x12%\n" +
 	"\x0eescrow_secrets\x18! \x03(\fR\rescrowSecrets\x12'\n" +
 	"\x0frequired_format\x183 \x01(\rR\x0erequiredFormat\x12\x1a\n" +
@@ -3135,7 +3201,10 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\vcredentials\x18\a \x03(\v2\x1b.cordon.v1.SignedCredentialR\vcredentials\x126\n" +
 	"\rkey_rotations\x18\f \x03(\v2\x11.cordon.v1.ChangeR\fkeyRotations\x12\x1b\n" +
 	"\tissued_at\x18\r \x01(\x03R\bissuedAt\x122\n" +
-	"\x15needs_upgraded_client\x18\x0e \x01(\bR\x13needsUpgradedClientB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\x15needs_upgraded_client\x18\x0e \x01(\bR\x13needsUpgradedClient\"]\n" +
+	"\x10ClientSuspension\x12,\n" +
+	"\x12last_issue_seconds\x18\x01 \x01(\x03R\x10lastIssueSeconds\x12\x1b\n" +
+	"\tis_lifted\x18\x02 \x01(\bR\bisLiftedB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_config_proto_rawDescOnce sync.Once
@@ -3149,7 +3218,7 @@ func file_cordon_v1_config_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_config_proto_rawDescData
 }
 
-var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_cordon_v1_config_proto_goTypes = []any{
 	(*Parameters)(nil),             // 0: cordon.v1.Parameters
 	(*Company)(nil),                // 1: cordon.v1.Company
@@ -3186,9 +3255,10 @@ var file_cordon_v1_config_proto_goTypes = []any{
 	(*SignedCredential)(nil),       // 32: cordon.v1.SignedCredential
 	(*CredentialExtension)(nil),    // 33: cordon.v1.CredentialExtension
 	(*ClientProfile)(nil),          // 34: cordon.v1.ClientProfile
-	(*VersionRetention)(nil),       // 35: cordon.v1.VersionRetention
-	(*Restart)(nil),                // 36: cordon.v1.Restart
-	(*RestorePlan)(nil),            // 37: cordon.v1.RestorePlan
+	(*ClientSuspension)(nil),       // 35: cordon.v1.ClientSuspension
+	(*VersionRetention)(nil),       // 36: cordon.v1.VersionRetention
+	(*Restart)(nil),                // 37: cordon.v1.Restart
+	(*RestorePlan)(nil),            // 38: cordon.v1.RestorePlan
 }
 var file_cordon_v1_config_proto_depIdxs = []int32{
 	4,  // 0: cordon.v1.Company.clusters:type_name -> cordon.v1.ClusterKeys
@@ -3197,7 +3267,7 @@ var file_cordon_v1_config_proto_depIdxs = []int32{
 	8,  // 3: cordon.v1.Descriptor.committee:type_name -> cordon.v1.Seat
 	8,  // 4: cordon.v1.Change.seat:type_name -> cordon.v1.Seat
 	14, // 5: cordon.v1.ChangeExtension.membership:type_name -> cordon.v1.MembershipChange
-	35, // 6: cordon.v1.ChangeExtension.version_retention:type_name -> cordon.v1.VersionRetention
+	36, // 6: cordon.v1.ChangeExtension.version_retention:type_name -> cordon.v1.VersionRetention
 	13, // 7: cordon.v1.ChangeExtension.addition:type_name -> cordon.v1.Addition
 	8,  // 8: cordon.v1.Addition.seat:type_name -> cordon.v1.Seat
 	0,  // 9: cordon.v1.Directory.parameters:type_name -> cordon.v1.Parameters
@@ -3206,7 +3276,7 @@ var file_cordon_v1_config_proto_depIdxs = []int32{
 	15, // 12: cordon.v1.Directory.approvals:type_name -> cordon.v1.ChangeApproval
 	9,  // 13: cordon.v1.Directory.delegations:type_name -> cordon.v1.KeyDelegation
 	5,  // 14: cordon.v1.Directory.release_keys:type_name -> cordon.v1.ReleaseKeyCertificate
-	36, // 15: cordon.v1.Directory.restarts:type_name -> cordon.v1.Restart
+	37, // 15: cordon.v1.Directory.restarts:type_name -> cordon.v1.Restart
 	19, // 16: cordon.v1.Directory.log_retentions:type_name -> cordon.v1.LogRetention
 	17, // 17: cordon.v1.Directory.later_members:type_name -> cordon.v1.LaterMember
 	18, // 18: cordon.v1.Directory.join_points:type_name -> cordon.v1.JoinPoint
@@ -3217,23 +3287,24 @@ var file_cordon_v1_config_proto_depIdxs = []int32{
 	22, // 23: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
 	25, // 24: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
 	28, // 25: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
-	22, // 26: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
-	24, // 27: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
-	37, // 28: cordon.v1.NodeUpdate.restore_plan:type_name -> cordon.v1.RestorePlan
-	22, // 29: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
-	29, // 30: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
-	20, // 31: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
-	30, // 32: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
-	16, // 33: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
-	21, // 34: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
-	20, // 35: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
-	32, // 36: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
-	11, // 37: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	35, // 26: cordon.v1.NodeConfig.client_suspension:type_name -> cordon.v1.ClientSuspension
+	22, // 27: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
+	24, // 28: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
+	38, // 29: cordon.v1.NodeUpdate.restore_plan:type_name -> cordon.v1.RestorePlan
+	22, // 30: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
+	29, // 31: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
+	20, // 32: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
+	30, // 33: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
+	16, // 34: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
+	21, // 35: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
+	20, // 36: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
+	32, // 37: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
+	11, // 38: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_config_proto_init() }
@@ -3249,7 +3320,7 @@ func file_cordon_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_config_proto_rawDesc), len(file_cordon_v1_config_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

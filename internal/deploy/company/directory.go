@@ -15,6 +15,7 @@ import (
 
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/crypto/seal"
+	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/transport"
@@ -84,6 +85,8 @@ type state struct {
 	NodeStates map[uint32]confirmedState `json:"node_states,omitempty"`
 	// LaterRevisions has, by node ID, the signed revisions above Revision, until RecoverState.
 	LaterRevisions map[uint32]uint64 `json:"later_revisions,omitempty"`
+	// ClientSuspension is that of the last restore that needed one.
+	ClientSuspension *wire.ClientSuspension `json:"client_suspension,omitempty"`
 	// RefusedKeyCount is provision.Company.RefusedKeyCount.
 	RefusedKeyCount uint32 `json:"refused_key_count,omitempty"`
 	// ReshareSerial is that of the last request, and the certificate generation of that request's replacements.
@@ -168,7 +171,7 @@ func Initialize(path string, spec provision.Spec, consortiumID []byte, name stri
 	if err := d.setCompany(company, spec); err != nil {
 		return err
 	}
-	return errors.Join(d.saveState(), durable.SyncTree(path))
+	return errors.Join(d.saveState(), daemon.WriteIdentityFile(path), durable.SyncTree(path))
 }
 
 // setCompany makes the state that of a company without peers or agreements.

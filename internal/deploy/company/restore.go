@@ -2,6 +2,7 @@ package company
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -147,7 +148,7 @@ func (d *Directory) WriteRestore(plans []*restoreplan.Plan, options RestoreOptio
 			return fmt.Errorf("collection %q: %w", plan.Collection.Name, err)
 		}
 	}
-	if err := d.retireAllCertificates(); err != nil {
+	if err := cmp.Or(d.suspendClientsIfNeeded(plans), d.retireAllCertificates()); err != nil {
 		return err
 	}
 	d.state.ShareSwitch = nil // Every node applies its update before any starts.

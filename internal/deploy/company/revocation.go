@@ -221,7 +221,7 @@ func (c IssuedClient) hasSimilarKey(key string) bool {
 	return false
 }
 
-// addRevokedCertificates adds the revoked clients to those in an orderer's configuration.
+// addRevokedCertificates adds the revoked and suspended clients to those in an orderer's configuration.
 func (d *Directory) addRevokedCertificates(nodeConfig *wire.NodeConfig) error {
 	if ledger.NodeID(nodeConfig.Node).Role() != ledger.RoleOrderer {
 		return nil
@@ -242,7 +242,7 @@ func (d *Directory) addRevokedCertificates(nodeConfig *wire.NodeConfig) error {
 			rejected[client.getFirstFingerprint()] = true
 		}
 	}
-	nodeConfig.RevokedCertificates = rejected.Encode()
+	nodeConfig.RevokedCertificates, nodeConfig.ClientSuspension = rejected.Encode(), cmp.Or(d.state.ClientSuspension, nodeConfig.ClientSuspension)
 	return nil
 }
 

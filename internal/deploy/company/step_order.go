@@ -152,6 +152,7 @@ func (d *Directory) ListNextSteps() (steps []string, _ error) {
 		d.state.Revision, d.formatNodeNames(behind), d.describeLostUpdate(behind))
 	joining := slices.Sorted(maps.Keys(d.state.JoinKeys))
 	addStep(len(joining) > 0, `once the members of %q have sent their invitations and exports, run "cordon collection join --exports"`, joining)
+	addStep(d.hasSuspendedClients(), `repeat the revocations and purges that the restore may have lost, and then run "cordon company resume-clients"`)
 	digest, err := d.computeIssuedDigest()
 	hasChange := d.state.IssuedDigest != nil && !slices.Equal(digest, d.state.IssuedDigest) || d.state.RevisionGap > 0 ||
 		d.hasUnissuedCollections() || slices.ContainsFunc(d.ListWithheldRotations(), WithheldRotation.IsConfirmed)

@@ -14,7 +14,7 @@ func Describe(plans []*Plan, now time.Time) string {
 	var lines []string
 	for _, p := range plans {
 		caveats := p.listCaveats(now)
-		lines = append(lines, fmt.Sprintf("%s: %s.\n", p.Collection.Name, strings.Join(append([]string{p.describeLog(len(caveats) == 0)}, caveats...), ". ")))
+		lines = append(lines, fmt.Sprintf("%s: %s.\n", p.Collection.Name, strings.Join(append([]string{p.describeLog(len(caveats) == 0)}, caveats...), ". "))+p.describeLostPurges())
 	}
 	slices.Sort(lines)
 	return strings.Join(lines, "")

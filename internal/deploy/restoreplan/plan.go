@@ -165,7 +165,7 @@ func (p *Plan) BuildNodePlan(node ledger.NodeID, restart *wire.Block) *wire.Coll
 		tier = p.orderers.selectShard(shard)
 		neededHeight = min(tier.getMaxHeight(), p.Tip.Height)
 	} else {
-		plan.SiblingLag = neededHeight - p.getLowestCheckpointHeight()
+		plan.SiblingLag, plan.ReportedPurgePosition = neededHeight-p.getLowestCheckpointHeight(), p.findLastLostPurge(shard)
 	}
 	// A node that has not reported may start empty, unless only a backup has the needed blocks.
 	if !slices.ContainsFunc(tier, func(s *source) bool { return s.isSurvivor && s.Height >= neededHeight }) {

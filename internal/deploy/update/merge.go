@@ -58,6 +58,7 @@ func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate, approvals []
 		return nil, err
 	}
 	merged.RevokedCertificates = revoked.Encode()
+	merged.ClientSuspension = transport.MergeSuspensions(merged.ClientSuspension, changes.ClientSuspension)
 	if err := mergeSecrets(merged, changes, directory); err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 
 	"pinegate.example/cordon/internal/executor/plan"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/records"
 )
 
@@ -47,4 +48,15 @@ func (r *Run) markPurgedKeys(s *sectionRun, t *plan.Transaction) {
 	if hasOwnKey {
 		r.addWrite(records.NamespaceSystem, []byte(lastPurgeKey), t.Position, nil)
 	}
+}
+
+// VisitPurgePositions calls visit with the position of the last purge of each key that the shard has purged through position.
+func (l Loader) VisitPurgePositions(position uint64, visit func(purgePosition uint64)) error {
+	prefix := []byte(lastPurgeKey)
+	return l.Store.ScanRecords(uint64(l.Collection), records.NamespaceSystem, prefix, kv.GetPrefixEnd(prefix), position, func(key []byte, marker records.Value) bool {
+		if len(key) == len(prefix)+len(ledger.Hash{}) {
+			visit(marker.Position)
+		}
+		return true
+	})
 }

@@ -1,0 +1,55 @@
+package company
+
+import (
+	"path/filepath"
+	"slices"
+
+	"pinegate.example/cordon/internal/daemon"
+	"pinegate.example/cordon/internal/deploy/restoreplan"
+	"pinegate.example/cordon/internal/storage/durable"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// A restore can undo revocations and purges. If it may, the orderers refuse every earlier profile until the operator has repeated them.
+
+// suspendClientsIfNeeded suspends the clients if plans undo a known purge, or if every record of a revocation may be lost.
+// A directory from a backup lacks the later revocations, and only a surviving orderer has been sent them.
+func (d *Directory) suspendClientsIfNeeded(plans []*restoreplan.Plan) error {
+	isOriginal, err := daemon.IsOriginalDirectory(d.path)
+	var cause string
+	switch {
+	case err != nil:
+		return err
+	case !isOriginal && !slices.ContainsFunc(plans, (*restoreplan.Plan).HasSurvivingOrderer):
+		cause = `this directory may be a backup that lacks revocations. Compare "cordon client list" with your records, and revoke any missing client`
+	case slices.ContainsFunc(plans, (*restoreplan.Plan).HasLostPurges):
+		cause = "the restore undoes purges. Repeat them with a new profile"
+	default:
+		return nil
+	}
+	d.state.ClientSuspension = &wire.ClientSuspension{LastIssueSeconds: max(d.env.Now.Unix(), d.state.ClientSuspension.GetLastIssueSeconds()+1)}
+	d.warnings = append(d.warnings, "the orderers will refuse every existing profile, because "+cause+`. Then run "cordon company resume-clients", and update the nodes`)
+	return nil
+}
+
+func (d *Directory) hasSuspendedClients() bool {
+	return d.state.ClientSuspension != nil && !d.state.ClientSuspension.IsLifted
+}
+
+// ResumeClients makes the next update admit the clients from before a restore again. The operator thereby confirms that the
+// directory has every revocation. It also lifts a suspension of which the directory, as an older copy, knows nothing.
+func (d *Directory) ResumeClients() error {
+	d.state.ClientSuspension = &wire.ClientSuspension{LastIssueSeconds: max(d.env.Now.Unix(), d.state.ClientSuspension.GetLastIssueSeconds()), IsLifted: true}
+	if err := d.saveState(); err != nil {
+		return err
+	}
+	return daemon.WriteIdentityFile(d.path)
+}
+
+// addMissingIdentity makes a directory of v0.3.0 count as the original from its first update on.
+func (d *Directory) addMissingIdentity() error {
+	if !durable.IsAbsent(filepath.Join(d.path, daemon.IdentityFileName)) {
+		return nil
+	}
+	return daemon.WriteIdentityFile(d.path)
+}

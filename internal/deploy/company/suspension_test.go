@@ -1,0 +1,69 @@
+package company
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/daemon"
+	"pinegate.example/cordon/internal/deploy/restoreplan"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// requireSuspension checks the orderer's update in output, and the directory's open steps.
+func (c ceremony) requireSuspension(output string, expected bool) {
+	c.Helper()
+	suspension := require.Value(config.LoadNodeUpdate(filepath.Join(c.root, output, "a-s0-orderer0"))).Config.ClientSuspension
+	c.runSteps("a", func(d *Directory) error {
+		steps, err := d.ListNextSteps()
+		isListed := slices.ContainsFunc(steps, func(step string) bool { return strings.Contains(step, "resume-clients") })
+		if isSuspended := suspension != nil && !suspension.IsLifted; isSuspended != expected || isListed != expected {
+			c.Errorf("%s has the suspension %v, and the open steps are %q", output, suspension, steps)
+		}
+		return err
+	})
+}
+
+func TestRestoreFromCopiedDirectorySuspendsEarlierClients(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	lost, identityPath := c.readConfig("a-s0-orderer0"), filepath.Join(c.root, "a", daemon.IdentityFileName)
+	c.restoreOrderer("original", lost)
+	c.requireSuspension("original", false)
+
+	c.requireNoError(os.WriteFile(identityPath+".copy", require.Value(os.ReadFile(identityPath)), 0o600))
+	c.requireNoError(os.Rename(identityPath+".copy", identityPath))
+	c.restoreOrderer("copy", lost)
+	c.requireSuspension("copy", true)
+	c.requireNoError(c.writeUpdates("unconfirmed"))
+	c.requireSuspension("unconfirmed", true)
+
+	c.runSteps("a", (*Directory).ResumeClients)
+	c.restoreOrderer("confirmed", lost)
+	c.requireSuspension("confirmed", false)
+}
+
+func TestRestoreListsLostPurgesAndSuspendsEarlierClients(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	input := restoreInput{modifyReport: func(role ledger.Role, report *wire.CollectionReport) bool {
+		if role == ledger.RoleExecutor && report.Name == "a" {
+			report.Purges = []*wire.PurgedKey{{Key: []byte("patient/1"), Position: 5}}
+		}
+		return true
+	}}
+	c.runSteps("a", func(d *Directory) error {
+		plans := require.Value(c.planRestore(d, input))
+		if description := restoreplan.Describe(plans, time.Now()); !strings.Contains(description, `"patient/1"`) {
+			t.Errorf("the plan %q lacks the purged key", description)
+		}
+		return d.WriteRestore(plans, RestoreOptions{UpdateOptions: UpdateOptions{OutputDirectory: filepath.Join(c.root, "restore")}, AcceptedLoss: "a:0"})
+	})
+	c.requireSuspension("restore", true)
+}
