@@ -205,3 +205,21 @@ func TestFirstBlockOfTermAttestsNothing(t *testing.T) {
 		}
 	})
 }
+
+// The signer's copy of the destination cannot rule out a delivery that only the other members have, so it gives no verdict.
+func TestKnownBugSourceSendsGoodsOnAChannelThatItsSignerHasLeft(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	runSupplyChain(t, ledger.CurrentFormat, 0, func(s *supplyChain) {
+		s.removeSigner(destinationName)
+		s.closeCollection(destinationName, signerID)
+		s.runRelay(5 * time.Second)
+		s.shipLot("lot")
+		s.runRelay(5 * time.Second)
+		var violation error
+		if status := s.getLotStatus(makerID, sourceName, "lot"); status != "here" {
+			violation = errors.New("the lot is " + status)
+		}
+		require.ExpectFailure(s.t, violation, "the lot is in_transit")
+	})
+}

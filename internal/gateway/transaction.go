@@ -90,6 +90,9 @@ func (e *exchange) submitOperations(operations ...client.Operation) (err error) 
 func (e *exchange) deliverMessages(receipt *client.Receipt, outcome *transactionOutcome) *problem {
 	var err error
 	if outcome.Messages, err = e.ledger.DeliverMessages(e.ctx, receipt); err != nil {
+		if failure, found := errors.AsType[*client.DeliveryError](err); found && failure.NeedsOperator() {
+			return newProblem(codeMessagePending, "the transaction applied, but %v", err)
+		}
 		return newProblem(codeMessagePending, "the transaction applied, but %v. Nothing is lost; repeat the request with the same Idempotency-Key and body", err)
 	}
 	if index := slices.IndexFunc(outcome.Messages, clientjson.IsRejected); index >= 0 {

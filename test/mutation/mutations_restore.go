@@ -11,5 +11,8 @@ func init() {
 		{"Restore: votes name the restart", certificate, "c.Genesis.Restarts.ComputeSigningID(c.collection.ID)", "c.collection.ID"},
 		disable("Restore: no proposed restart", "internal/consensus/proposal.go", "e.Header.IsRestart()"),
 		disable("Restore: a chunk's hash", "internal/backup/chunks.go", "!bytes.Equal(hash[:], c.hash)"),
+		disable("Restore: an executor's bases", plan, "height < s.MinResumeHeight"),
+		disable("Restore: a dependent's later read", "internal/deploy/restoreplan/closure.go", "last.DependencyHeights[entry] > tip.Height"),
+		{"Restore: a suspended client", "internal/transport/revoked_clients.go", " || isSuspended(n.clientSuspension, certificate)", ""},
 	}...)
 }
