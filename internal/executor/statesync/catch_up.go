@@ -1,7 +1,6 @@
 package statesync
 
 import (
-	"bytes"
 	"fmt"
 	"time"
 
@@ -52,9 +51,9 @@ func (r *Replica) FetchState(c CatchUp, done func(isCommitted bool)) {
 // certified missing cost of all collections. The sender's store cost also covers genesis tables and replies of format 1, but
 // is unverified. If only that cost rules the snapshot out, the peers outside askedPeers are asked too.
 func (r *Replica) probeCheckpoint(c CatchUp, askedPeers []ledger.NodeID) {
-	probe, store := &scheduleSink{RecordSink: c.Sink}, r.scope.store
+	probe, store := &scheduleSink{spanSink: spanSink{RecordSink: c.Sink}}, r.scope.store
 	r.fetchRecords(recordSpan{baseHeight: c.CheckpointHeight - 1, lastHeight: c.CheckpointHeight}, probe, askedPeers, func(transfer *recordTransfer) {
-		if probe.schedule.GetCertified().GetBase() != nil || c.LacksGenesis || r.scope.getBase() != nil {
+		if r.crossesStep = false; probe.schedule.GetCertified().GetBase() != nil || c.LacksGenesis || r.scope.getBase() != nil {
 			r.continueFromBase(c, probe.schedule)
 			return
 		}
@@ -86,7 +85,7 @@ func (r *Replica) probeCheckpoint(c CatchUp, askedPeers []ledger.NodeID) {
 // continueFromBase fetches the certified base unless the stored blocks reach it. The peers may have nothing older.
 // It reserves no space, since the cost of the log includes the deleted blocks.
 func (r *Replica) continueFromBase(c CatchUp, schedule *wire.SnapshotSchedule) {
-	r.transferCost = &transferCost{}
+	r.transferCost, r.crossesStep = &transferCost{}, crossesStep(schedule, c.Stored.Height)
 	certified, installed := schedule.GetCertified(), r.scope.getBase()
 	switch {
 	case installed != nil && installed.Height == schedule.GetPending().GetHeight():
@@ -162,11 +161,16 @@ func (r *Replica) fetchSnapshot(c CatchUp, certified *wire.Snapshot, handleAband
 }
 
 func (r *Replica) fetchLastRecords(span recordSpan, sink RecordSink) {
-	r.fetchRecords(span, sink, nil, func(*recordTransfer) {
+	finish := func(*recordTransfer) {
 		r.abandonedCount = 0
 		removeAbandoned := func() error { return r.scope.store.RemoveReceivedSnapshots(r.scope.getID(), span.lastHeight) }
 		r.scope.runJob(removeAbandoned, func() { r.finishCatchUp(true) })
-	})
+	}
+	if r.crossesStep {
+		r.fetchSteps(span, sink, finish)
+	} else {
+		r.fetchRecords(span, sink, nil, finish)
+	}
 }
 
 func (r *Replica) fetchRecords(span recordSpan, sink RecordSink, avoidedPeers []ledger.NodeID, done func(finished *recordTransfer)) {
@@ -179,31 +183,25 @@ func (r *Replica) fetchRecords(span recordSpan, sink RecordSink, avoidedPeers []
 
 // scheduleSink reads the header and schedule of a span's lowest record, and stores nothing.
 type scheduleSink struct {
-	RecordSink
-	// certifiedDigest is that of the highest record, unless that is the stable checkpoint's.
-	certifiedDigest []byte
-	header          wire.Header
-	schedule        *wire.SnapshotSchedule
-}
-
-func (s *scheduleSink) IsCertified(digest ledger.Hash) bool {
-	if s.certifiedDigest != nil {
-		return bytes.Equal(digest[:], s.certifiedDigest)
-	}
-	return s.RecordSink.IsCertified(digest)
+	spanSink
+	header   wire.Header
+	schedule *wire.SnapshotSchedule
 }
 
 func (s *scheduleSink) StoreRecord(encoded []byte, _ ledger.Hash) (*wire.ChainPoint, error) {
-	var record wire.BlockRecord
-	s.header.Reset()
-	if record.UnmarshalVT(encoded) != nil || s.header.UnmarshalVT(record.Header) != nil {
-		return nil, fmt.Errorf("a certified block record of %d bytes cannot be decoded", len(encoded))
-	}
-	s.schedule = record.Snapshots
-	return &wire.ChainPoint{Digest: record.PreviousDigest}, nil
+	record, err := s.decodeRecord(encoded)
+	return &wire.ChainPoint{Digest: record.PreviousDigest}, err
 }
 
-func (*scheduleSink) CommitRecords() error { return nil }
+func (s *scheduleSink) decodeRecord(encoded []byte) (*wire.BlockRecord, error) {
+	record := &wire.BlockRecord{}
+	s.header.Reset()
+	if record.UnmarshalVT(encoded) != nil || s.header.UnmarshalVT(record.Header) != nil {
+		return record, fmt.Errorf("a certified block record of %d bytes cannot be decoded", len(encoded))
+	}
+	s.schedule = record.Snapshots
+	return record, nil
+}
 
 // installingSink installs a received snapshot before it commits the records after it.
 type installingSink struct {

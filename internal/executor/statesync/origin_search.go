@@ -47,7 +47,7 @@ func (s *originSearch) findPreviousBase(base *wire.Snapshot) {
 		r.retryTimer.Reset(snapshotRetryDelay)
 		return
 	}
-	probe := &scheduleSink{RecordSink: s.catchUp.Sink, certifiedDigest: s.verified.digest}
+	probe := &scheduleSink{spanSink: spanSink{s.catchUp.Sink, s.verified.digest}}
 	r.fetchRecords(recordSpan{baseHeight: base.Base.Height - 1, lastHeight: s.verified.height}, probe, nil, func(finished *recordTransfer) {
 		s.verified = finished.verified
 		s.tryOrigin(probe.schedule.GetCertified())

@@ -34,7 +34,7 @@ type recordSpan struct {
 type RecordSink interface {
 	// IsCertified reports whether the stable checkpoint certifies digest.
 	IsCertified(digest ledger.Hash) bool
-	// StoreRecord stores a verified record, and returns the end of its parent. Records come in descending order of height.
+	// StoreRecord stores a verified record, and returns the end of its parent. The records of a span come in descending order of height.
 	StoreRecord(encoded []byte, digest ledger.Hash) (parent *wire.ChainPoint, err error)
 	// CommitRecords durably advances the collection to the end of the span, all of which is stored.
 	CommitRecords() error

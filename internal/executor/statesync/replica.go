@@ -61,6 +61,8 @@ type Replica struct {
 
 	// isSearching is true once the running FetchState has started an originSearch.
 	isFetching, isSearching bool
+	// crossesStep makes the running FetchState use fetchSteps.
+	crossesStep bool
 	// transferCost is nil unless a FetchState is running, and has read the record of its checkpoint.
 	transferCost *transferCost
 	// finishCatchUp ends the current FetchState. retryTimer calls it after an abandoned snapshot.

@@ -26,6 +26,25 @@ type originFixture struct {
 	executors  []*sim.Node
 }
 
+// newOriginFixture selects shard 0 of a founder, or of an added member if isAdded.
+func newOriginFixture(t *testing.T, executorFaults int, hasRetention, isAdded bool) *originFixture {
+	s := newScenario(t, 0, sim.NewTopology(2, 0, executorFaults, 0, "a+b", "c+d"))
+	f := &originFixture{scenario: s, collection: s.FindCollection("a+b"), company: 1}
+	s.startNodes()
+	if hasRetention {
+		s.retainVersions(2*time.Second, 1, 2)
+	}
+	s.awaitReceipt(s.submitAdd(1, f.collection, 0))
+	if isAdded {
+		f.company = 3
+		s.addMember(f.collection, f.company)
+	}
+	for _, id := range s.Parameters.ListExecutors(ledger.ClusterID{Company: f.company}) {
+		f.executors = append(f.executors, s.GetNode(id))
+	}
+	return f
+}
+
 func (f *originFixture) writeUntil(description string, isReached func() bool) {
 	for count := 0; !isReached(); count++ {
 		f.requireTrue(count < 60, "expected %s, and the status is %+v", description, f.getStatus(f.executors[0].ID, f.collection))
@@ -143,22 +162,9 @@ func TestClusterRecoversFromDamageWithEveryOrigin(t *testing.T) {
 			for _, isAdded := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%s/%s/added=%t", originName, damageName, isAdded), func(t *testing.T) {
 					t.Parallel()
-					s := newScenario(t, 0, sim.NewTopology(2, 0, damage.executorFaults, 0, "a+b", "c+d"))
-					f := &originFixture{scenario: s, collection: s.FindCollection("a+b"), company: 1}
-					s.startNodes()
-					if originName != "genesis" {
-						s.retainVersions(2*time.Second, 1, 2)
-					}
-					s.awaitReceipt(s.submitAdd(1, f.collection, 0))
-					if isAdded {
-						f.company = 3
-						s.addMember(f.collection, f.company)
-					}
-					for _, id := range s.Parameters.ListExecutors(ledger.ClusterID{Company: f.company}) {
-						f.executors = append(f.executors, s.GetNode(id))
-					}
+					f := newOriginFixture(t, damage.executorFaults, originName != "genesis", isAdded)
 					prepareOrigin(f)
-					s.runFor(time.Second)
+					f.runFor(time.Second)
 					for _, n := range f.executors {
 						n.Crash(sim.KillProcess)
 						damage.damageStore(f, n)

@@ -7,3 +7,4 @@
   is `kv.ErrCorrupt`. Any other absent or invalid record is `kv.ErrInconsistent`, which keeps the store, and a peer's request that causes it is logged and dropped.
 - **Cost:** A shard that lags behind a fetched base gets those values from the other executors.
 - **Test:** `TestValuesOfBlockBeforeTheBasesCheckpointAreUnavailable` and `TestOnlyDiskDamageInARequestStopsTheExecutor`.
+  `TestNoRequestOfAPeerStopsAnExecutor` asks for every height and position around a join block and the bases.

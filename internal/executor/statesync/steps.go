@@ -1,0 +1,72 @@
+package statesync
+
+import (
+	"bytes"
+	"slices"
+
+	"pinegate.example/cordon/internal/executor/apply"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// Records can be verified only in descending order, and a base frees only a prefix of the value log. Records that a transfer
+// stored in that order would all stay until a base passes the newest. A transfer across steps of the horizon therefore
+// fetches the records twice: first to verify the end of each step, and then to store the steps in ascending order.
+
+// spanSink is a RecordSink for a span that may end below the stable checkpoint. It commits nothing.
+type spanSink struct {
+	RecordSink
+	// certifiedDigest is that of the span's highest record, or nil if that is the stable checkpoint's.
+	certifiedDigest []byte
+}
+
+func (s spanSink) IsCertified(digest ledger.Hash) bool {
+	if s.certifiedDigest != nil {
+		return bytes.Equal(digest[:], s.certifiedDigest)
+	}
+	return s.RecordSink.IsCertified(digest)
+}
+
+func (spanSink) CommitRecords() error { return nil }
+
+// stepSink stores nothing, and lists the last block of each step in descending order.
+type stepSink struct {
+	scheduleSink
+	ends []chainCursor
+}
+
+func (s *stepSink) StoreRecord(encoded []byte, _ ledger.Hash) (*wire.ChainPoint, error) {
+	record, err := s.decodeRecord(encoded)
+	if err == nil && apply.StartsHorizonStep(s.header.Height, record.Writes) {
+		s.ends = append(s.ends, chainCursor{s.header.Height - 1, record.PreviousDigest})
+	}
+	return &wire.ChainPoint{Digest: record.PreviousDigest}, err
+}
+
+// crossesStep reports whether a base was scheduled after the block at height, which happens once in each step.
+func crossesStep(schedule *wire.SnapshotSchedule, height uint64) bool {
+	return max(schedule.GetPending().GetBase().GetHeight(), schedule.GetCertified().GetBase().GetHeight()) > height
+}
+
+// fetchSteps is fetchRecords with each step in segments of its own.
+func (r *Replica) fetchSteps(span recordSpan, sink RecordSink, done func(*recordTransfer)) {
+	steps := &stepSink{scheduleSink: scheduleSink{spanSink: spanSink{RecordSink: sink}}}
+	r.fetchRecords(span, steps, nil, func(*recordTransfer) {
+		ends := slices.DeleteFunc(steps.ends, func(end chainCursor) bool { return end.height == span.baseHeight })
+		r.fetchRemainingSteps(span, ends, sink, done)
+	})
+}
+
+func (r *Replica) fetchRemainingSteps(span recordSpan, ends []chainCursor, sink RecordSink, done func(*recordTransfer)) {
+	if len(ends) == 0 {
+		r.fetchRecords(span, sink, nil, done)
+		return
+	}
+	end := ends[len(ends)-1]
+	r.fetchRecords(recordSpan{span.baseHeight, end.height, span.baseDigest}, spanSink{sink, end.digest}, nil, func(*recordTransfer) {
+		r.scope.runJob(func() error { return r.scope.store.Update(r.scope.getID(), (*records.Batch).StartSegments) }, func() {
+			r.fetchRemainingSteps(recordSpan{end.height, span.lastHeight, end.digest}, ends[:len(ends)-1], sink, done)
+		})
+	})
+}

@@ -1,0 +1,65 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/storage/records"
+)
+
+func TestRebuiltExecutorErasesLikeItsPeers(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, compareRebuiltExecutor(t, (*originFixture).installBase))
+}
+
+// Until a base is scheduled, a transfer does not know that it crosses steps of the horizon.
+func TestKnownBugRebuildBeforeTheFirstBaseDelaysErasure(t *testing.T) {
+	t.Parallel()
+	require.ExpectFailure(t, compareRebuiltExecutor(t, func(f *originFixture) {
+		end := f.Network.GetElapsed() + 12*time.Second
+		f.writeUntil("three steps", func() bool { return f.Network.GetElapsed() > end })
+	}), "the rebuilt executor has erased")
+}
+
+// Only a transaction moves the earliest position, and "cordon retention advance" is the only source of those in an idle collection.
+func TestKnownBugIdleCollectionErasesNothing(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, newTopology(1, "a"))
+	collection := s.FindCollection("a")
+	s.startNodes()
+	s.retainVersions(2*time.Second, 1)
+	s.awaitReceipt(s.submitAdd(1, collection, 0))
+	s.awaitReceipt(s.submitAdd(1, collection, 0))
+	require.ExpectFailure(t, s.RunUntil(5*time.Minute, "erasure", func() bool { return s.getErasedPosition(collection) > 0 }), "waiting for erasure")
+}
+
+// compareRebuiltExecutor empties an executor after prepareCollection, and returns an error unless it then frees what its peers free.
+func compareRebuiltExecutor(t *testing.T, prepareCollection func(*originFixture)) error {
+	s := newScenario(t, 0, newTopology(1, "a"))
+	f := &originFixture{scenario: s, collection: s.FindCollection("a")}
+	f.executors = s.ListNodes(func(n *sim.Node) bool { return n.ID.Role() == ledger.RoleExecutor })
+	rebuilt, peer := f.executors[0], f.executors[1]
+	s.startNodes()
+	s.retainVersions(16*time.Second, 1)
+	prepareCollection(f)
+	s.requireTrue(rebuilt.EraseDisk(), "%s exceeds the fault bound", rebuilt.ID)
+	rebuilt.Restart()
+	measureLogBytes := func(n *sim.Node) uint64 {
+		store := records.NewStore(n.Store.Clone())
+		s.requireNoError(store.Sync(uint64(f.collection.ID)))
+		return store.MeasureLogBytes(uint64(f.collection.ID))
+	}
+	for range 4 {
+		previousPosition := s.getStatus(peer.ID, f.collection).ErasedPosition
+		f.writeUntil("the next base", func() bool { return s.getStatus(peer.ID, f.collection).ErasedPosition > previousPosition })
+		actual, expected := s.getStatus(rebuilt.ID, f.collection).ErasedPosition, s.getStatus(peer.ID, f.collection).ErasedPosition
+		if actualBytes, expectedBytes := measureLogBytes(rebuilt), measureLogBytes(peer); actual != expected || actualBytes > expectedBytes {
+			return fmt.Errorf("the rebuilt executor has erased through position %d and has %d bytes, expected %d and at most %d", actual, actualBytes, expected, expectedBytes)
+		}
+	}
+	return nil
+}
