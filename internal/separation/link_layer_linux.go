@@ -17,13 +17,17 @@ import (
 
 // The layout of an ARP packet for IPv4 over Ethernet (RFC 826).
 const (
-	arpPacketBytes         = 28
-	arpOperationOffset     = 6
-	arpSenderAddressOffset = 14
-	arpRequest, arpReply   = 1, 2
+	arpPacketBytes          = 28
+	arpOperationOffset      = 6
+	arpSenderHardwareOffset = 8
+	arpSenderAddressOffset  = 14
+	arpRequest, arpReply    = 1, 2
 	// arpAttemptCount covers a lost probe.
 	arpAttemptCount = 2
 )
+
+// arpAnswers has the hardware addresses that have answered for each address.
+type arpAnswers map[netip.Addr]map[string]bool
 
 // checkLinkLayer finds machines on the wrong switch. TCP cannot: neither side has
 // a route to the other's subnet, until a faulty pair adds one.
@@ -39,7 +43,7 @@ func (m *machine) checkLinkLayer(ctx context.Context, result *Result, timeout ti
 	if m.isVirtual || len(targets) == 0 {
 		return nil
 	}
-	answers := make([]map[netip.Addr]bool, len(m.interfaces))
+	answers := make([]arpAnswers, len(m.interfaces))
 	var group errgroup.Group
 	for index, planned := range m.interfaces {
 		group.Go(func() (err error) {
@@ -52,7 +56,7 @@ func (m *machine) checkLinkLayer(ctx context.Context, result *Result, timeout ti
 	}
 	for index, planned := range m.interfaces {
 		for _, probed := range targets {
-			if result.ItemCount++; answers[index][probed.address.Addr()] {
+			if result.ItemCount++; m.hasAnswered(probed, answers[index][probed.address.Addr()]) {
 				result.addFinding("%s is forbidden but answers on %s, which must reach only segment %s; %s", probed, planned.name, planned.segment, disconnectRemedy)
 			}
 		}
@@ -60,16 +64,27 @@ func (m *machine) checkLinkLayer(ctx context.Context, result *Result, timeout ti
 	return nil
 }
 
+// hasAnswered accepts only this machine's own interfaces for its own address, which a partner's inner segment may have too.
+func (m *machine) hasAnswered(probed target, senders map[string]bool) bool {
+	if !slices.ContainsFunc(m.interfaces, func(planned plannedInterface) bool { return planned.address == probed.address.Addr() }) {
+		return len(senders) > 0
+	}
+	return slices.ContainsFunc(m.interfaces, func(planned plannedInterface) bool {
+		device, err := net.InterfaceByName(planned.name)
+		return err == nil && senders[string(device.HardwareAddr)]
+	})
+}
+
 // probeSegment broadcasts an ARP probe (RFC 5227) for each target, and returns the
 // addresses that answered. A probe has no sender address, so it needs no route and changes no cache.
-func probeSegment(ctx context.Context, planned plannedInterface, targets []target, timeout time.Duration) (map[netip.Addr]bool, error) {
+func probeSegment(ctx context.Context, planned plannedInterface, targets []target, timeout time.Duration) (arpAnswers, error) {
 	socket, device, err := openARPSocket(planned.name)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = socket.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	answers := map[netip.Addr]bool{}
+	answers := arpAnswers{}
 	for range arpAttemptCount {
 		if err := socket.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
 			return nil, err
@@ -135,12 +150,16 @@ func sendProbe(socket *os.File, device *net.Interface, address netip.Addr) error
 	return errors.Join(err, sendErr)
 }
 
-func receiveReplies(socket *os.File, timeout time.Duration, answers map[netip.Addr]bool) error {
+func receiveReplies(socket *os.File, timeout time.Duration, answers arpAnswers) error {
 	err := socket.SetReadDeadline(time.Now().Add(timeout))
 	for packet := make([]byte, arpPacketBytes); err == nil; {
 		var byteCount int
 		if byteCount, err = socket.Read(packet); byteCount == arpPacketBytes {
-			answers[netip.AddrFrom4([4]byte(packet[arpSenderAddressOffset:]))] = true
+			address := netip.AddrFrom4([4]byte(packet[arpSenderAddressOffset:]))
+			if answers[address] == nil {
+				answers[address] = map[string]bool{}
+			}
+			answers[address][string(packet[arpSenderHardwareOffset:arpSenderAddressOffset])] = true
 		}
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {

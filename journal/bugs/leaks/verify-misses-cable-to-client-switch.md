@@ -8,6 +8,9 @@
 
 **Fix.** Each machine also probes for its own addresses. It receives such a probe only if its two switches are joined.
 
+**Failed attempt.** The first version took any answer, so a partner with the same private inner subnet kept every orderer from starting. A model-run test of the change found that.
+Only the machine's own hardware addresses count now (`TestPartnerWithTheSameInnerAddressIsNoFinding`).
+
 **Cost.** Four more probes.
 
 **Test.** `TestCableBetweenSegmentsOfNeighborsIsDetected`.
