@@ -19,7 +19,7 @@ type csvReader struct {
 	visit     visitFunc
 	report    *skipReport
 	footer    footerDetector
-	numbering numberingDetector
+	keyShapes keyShapeDetectors
 	// titles holds the skipped rows above the first header, and titleCellCounts their numbers of nonempty cells.
 	titles          map[string]bool
 	titleCellCounts []int
@@ -117,13 +117,13 @@ func (r *csvReader) readRow(line int, row []byte) error {
 		}
 		r.titleShapedLine = 0
 		r.footer.acceptRows()
-		r.numbering.acceptRows()
+		r.keyShapes.acceptRows()
 		return nil
 	case slices.EqualFunc(cells, r.columns, matchesName):
 		if err := cmp.Or(r.checkNoFooter(), r.checkNoTitle(r.titleShapedLine)); err != nil {
 			return err
 		}
-		r.footer, r.numbering, r.repeatedTitleLine = newFooterDetector(r.table), numberingDetector{}, 0
+		r.footer, r.keyShapes, r.repeatedTitleLine = newFooterDetector(r.table), keyShapeDetectors{}, 0
 	case r.titles[string(trimLine(row))]:
 		r.repeatedTitleLine = line
 	case r.parser.hasDittoMarks(row):
@@ -150,7 +150,7 @@ func (r *csvReader) readRecord(line int, row []byte, cellCount int) error {
 		r.titleShapedLine = line
 	}
 	r.footer.observeRow(line, r.parser.cells, cellCount)
-	r.numbering.observeRow(line, r.parser.cells, r.keyIndexes)
+	r.keyShapes.observeRow(line, r.parser.cells, r.keyIndexes)
 	if cellCount == 1 && r.keyOnlyTitleLine > 0 {
 		return r.checkNoTitle(r.keyOnlyTitleLine) // The table has records of that title's shape.
 	}
@@ -174,11 +174,11 @@ func (r *csvReader) checkNoTitle(titleLine int) error {
 
 func (r *csvReader) checkNoFooter() error {
 	const alternatives = "a total, footer or title"
-	switch {
+	switch lines, found := r.keyShapes.findFooter(); {
 	case r.footer.hasFooter():
 		return r.newAmbiguityError(r.footer.lines, alternatives)
-	case r.numbering.hasFooter():
-		return r.newAmbiguityError(r.numbering.lines, alternatives)
+	case found:
+		return r.newAmbiguityError(lines, alternatives)
 	}
 	return nil
 }

@@ -15,6 +15,8 @@ func TestLastKeyWithoutDigitBelowNumberedKeysIsAmbiguous(t *testing.T) {
 		table + "spare,Ann\nL-9,Bern\nlost,Geneva\n": "",
 		table + "a,x\nb,x\nc,x\nd,x\ne,x\nf,x\n":     "",
 		table + "a,x\nb,x\nc,x\nd,x\ne,x\nEnd,\n":    "9",
+		table + "Page 1 of 1,Ann\n":                  "4",
+		"id,site\nUSD,x\nEUR,x\nApproved by,Ann\n":   "4",
 		"id,site\nL-7,Basel\nspare,Lyon\n":           "",
 	} {
 		_, err := readKeys(t, Options{}, content)
