@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
@@ -31,7 +32,7 @@ func SaveConsortium(parentDirectory string, spec provision.Spec, consortium *pro
 				d.state.Peers[peer.getName()] = peer.state.Manifest
 			}
 		}
-		if err := errors.Join(os.Mkdir(d.path, 0o700), d.saveState()); err != nil {
+		if err := errors.Join(os.Mkdir(d.path, 0o700), d.saveState(), daemon.WriteIdentityFile(d.path)); err != nil {
 			return err
 		}
 	}
