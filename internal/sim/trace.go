@@ -25,12 +25,12 @@ func (l logWriter) Write(line []byte) (int, error) {
 }
 
 func (w *World) installTracing() {
-	w.Network.Logger = slog.New(logMonitor{w, slog.DiscardHandler})
+	w.Network.Logger = slog.New(logMonitor{world: w, next: slog.DiscardHandler})
 	if w.options.Trace == nil {
 		return
 	}
 	w.Tracef("%s", w.Topology)
-	w.Network.Logger = slog.New(logMonitor{w, slog.NewTextHandler(logWriter{w}, &slog.HandlerOptions{
+	w.Network.Logger = slog.New(logMonitor{world: w, next: slog.NewTextHandler(logWriter{w}, &slog.HandlerOptions{
 		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 			if attribute.Key == slog.TimeKey {
 				return slog.Attr{}

@@ -64,6 +64,14 @@ func (s *Scrubber) selectFileAfter(name string) {
 		for _, segment := range c.log.listSegments() {
 			considerFile(segment.file, min(segment.getEnd(), validEnd)-segment.start)
 		}
+		if gap := v.history.GetGap(); gap != nil {
+			// A snapshot that an earlier release installed has no list, which its tables then supply.
+			if file, err := c.directory.Open(c.formatSnapshotTableName(gap.Snapshot.GetHeight(), chunkListTableIndex)); err == nil {
+				if considerFile(file, file.GetSize()); s.file != file {
+					_ = file.Close() // Nothing was written.
+				}
+			}
+		}
 		tables := slices.Clone(v.snapshotTables)
 		for _, run := range v.runsAndGenesis {
 			tables = append(tables, run.tables...)
