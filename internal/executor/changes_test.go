@@ -97,8 +97,10 @@ func TestExecutorWaitsForUpdateWithAddedDependency(t *testing.T) {
 // rotatedSecret is that of key epoch 2 of "maker" in getRotatedFixture.
 var rotatedSecret = bytes.Repeat([]byte{2}, seal.SecretSize)
 
-var getRotatedFixture = sync.OnceValue(func() *fixture {
-	f := newFixture(fastcrypto.NewSuite(), 2, 16<<10, 0)
+var getRotatedFixture = sync.OnceValue(func() *fixture { return addRotatedSecret(newFixture(fastcrypto.NewSuite(), 2, 16<<10, 0)) })
+
+// addRotatedSecret gives each executor of f its share of rotatedSecret, and returns f.
+func addRotatedSecret(f *fixture) *fixture {
 	for _, config := range f.Nodes {
 		secret := &wire.CollectionSecret{Collection: uint64(f.Parameters.ComputeCollectionID("maker")), KeyEpoch: 2, Secret: rotatedSecret}
 		if id := ledger.NodeID(config.Node); id.Role() == ledger.RoleExecutor {
@@ -106,7 +108,7 @@ var getRotatedFixture = sync.OnceValue(func() *fixture {
 		}
 	}
 	return f
-})
+}
 
 // rotateKey makes the next block of "maker" start key epoch 2, and returns a session with that key.
 func (w *world) rotateKey() *submission.Session {

@@ -1,0 +1,111 @@
+package executor
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"pinegate.example/cordon/internal/crypto/seal"
+	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim/fastcrypto"
+	"pinegate.example/cordon/internal/submission"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// newFormat1World returns a world whose collections start in format 1, and the profile of the maker's identity in it.
+func newFormat1World(t *testing.T) (*world, *wire.ClientProfile) {
+	f := addRotatedSecret(newFixtureInFormat(ledger.Format1, fastcrypto.NewSuite(), 2, 1<<30, 0))
+	spec := provision.ClientSpec{Name: "client", AdministersContracts: true}
+	profile := require.Value(f.GetMember(maker).BuildClientProfile(provisiontest.NewEnvironment(f.suite), spec, provisiontest.GetUnusedAddress))
+	f.identities[maker] = require.Value(submission.NewIdentity(f.suite, profile.SigningSeed, profile.Credentials))
+	return newWorld(t, f, 1, maker), profile
+}
+
+// executeInFormat1 commits the only transaction of r as v0.1.0 sealed it, with seed and the encoded credential.
+// It discards the replies, which collectReceipts cannot open.
+func (w *world) executeInFormat1(log *testLog, r *request, seed, credential []byte) {
+	draft := r.draft
+	context := ledger.FrameMessage("session", binary.BigEndian.AppendUint64(slices.Clone(w.GetMember(maker).Directory.ConsortiumID), uint64(log.collection.ID)))
+	session := require.Value(seal.NewSession(rand.NewChaCha8([32]byte{byte(log.header.Height)}), log.collection.PublicKey, context))
+	envelope := wire.Encode(&wire.Envelope{
+		Collection: uint64(log.collection.ID), Company: uint32(draft.Cluster.Company), Shard: uint32(draft.Cluster.Shard),
+		CrossShard: draft.IsCrossShard, TransactionCount: 1, Expiry: draft.Expiry.Unix(),
+	})
+	transaction, credentialDigest := draft.Transactions[0], ledger.ComputeHash("signed-credential", credential)
+	digest := ledger.ComputeHash("request-fields", slices.Concat(
+		binary.BigEndian.AppendUint32(nil, uint32(len(envelope))), envelope, session.GetEncapsulation(), credentialDigest[:], transaction.Digest[:]))
+	plaintext := wire.Encode(&wire.Request{
+		Credential: credential, Transactions: [][]byte{transaction.Encoded},
+		Signature: require.Value(w.suite.NewSigner(seed)).Sign(ledger.FrameMessage("request", digest[:])),
+	})
+	encoded := wire.Encode(&wire.Submission{
+		Envelope: envelope, Encapsulation: session.GetEncapsulation(), Counter: 1, Ciphertext: session.SealRequest(1, plaintext, envelope),
+	})
+	r.Encoded, r.ID = encoded, ledger.ComputeSubmissionID(encoded)
+	w.commitBlock(log, r)
+	w.waitUntilIdle()
+	for _, c := range w.channels {
+		for _, release := range c.releases {
+			release.Body = nil
+		}
+	}
+}
+
+// Executors look for an outcome of format 1 only on the shards of a call's declared keys, which the client chooses.
+func TestKnownBugModifiedClientGetsRefusalOfAppliedFormat1Call(t *testing.T) {
+	w, profile := newFormat1World(t)
+	log, call := w.private, newSumCall(1, 0, formatKeyOnShard(w, 0, 0), formatKeyOnShard(w, 0, 1))
+	for _, r := range []*request{log.newApproval(maker, 1), log.newKeyedRequest("payment", call)} {
+		w.executeInFormat1(log, r, profile.SigningSeed, wire.Encode(profile.Credentials[0]))
+	}
+	appliedPosition := log.header.GetLastPosition()
+	log.session = w.rotateKey()
+	w.executeBlock(log)
+	for format := ledger.Format3; format <= ledger.CurrentFormat; format++ {
+		log.change = ledger.NewFormatChange(log.collection.ID, format)
+		w.executeBlock(log)
+	}
+	sealRetry := func() *request {
+		draft := log.newDraft(maker, buildTransaction("payment", call))
+		draft.Format = ledger.CurrentFormat
+		return log.sealDraft(draft)
+	}
+	retry := sealRetry()
+	w.requireApplied("an unmodified retry", w.executeBlock(log, retry)[0])
+	if position := w.collectReceipts(log)[retry][0].Position; position != appliedPosition {
+		t.Fatalf("an unmodified retry has position %d, expected %d", position, appliedPosition)
+	}
+
+	call.GetCall().Keys = [][]byte{formatKeyOnShard(w, 1, 0), formatKeyOnShard(w, 1, 1)}
+	var violation error
+	if result := w.executeBlock(log, sealRetry())[0]; result.Verdict == wire.Verdict_VERDICT_REFUSED && !result.Provisional {
+		violation = fmt.Errorf("the applied call has the final refusal %v in format %d", result.Reason, log.header.GetFormat())
+	}
+	require.ExpectFailure(t, violation, "has the final refusal")
+}
+
+// The orderers of v0.1.0 could not check a credential, which was inside the ciphertext.
+func TestKnownBugMalformedCredentialInFormat1BlockCrashesExecutor(t *testing.T) {
+	executeCrossShardWrite := func(hasValidCredential bool) (violation error) {
+		w, profile := newFormat1World(t)
+		credential := []byte("malformed")
+		if hasValidCredential {
+			credential = wire.Encode(profile.Credentials[0])
+		}
+		defer func() {
+			if cause := recover(); cause != nil {
+				violation = fmt.Errorf("the executor panics: %v", cause)
+			}
+		}()
+		write := w.private.newRequest(newAdd(formatKeyOnShard(w, 0, 0), 1), newAdd(formatKeyOnShard(w, 1, 1), 1))
+		w.executeInFormat1(w.private, write, profile.SigningSeed, credential)
+		return nil
+	}
+	require.NoError(t, executeCrossShardWrite(true))
+	require.ExpectFailure(t, executeCrossShardWrite(false), "nil pointer dereference")
+}
