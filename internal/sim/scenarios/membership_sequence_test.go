@@ -19,7 +19,11 @@ var (
 	sequenceSeedCount = flag.Uint64("membership-seeds", 16, "its number of seeds")
 )
 
-const changesPerSequence = 6
+const (
+	changesPerSequence = 6
+	// sequenceRetention exceeds an outage, after which a client must still get the receipt for its retry.
+	sequenceRetention = 30 * time.Second
+)
 
 // membershipSequence makes random changes of members, and predicts from them alone which collection can read which.
 type membershipSequence struct {
@@ -271,6 +275,9 @@ func TestRandomMembershipSequences(t *testing.T) {
 			t.Parallel()
 			q := newMembershipSequence(newScenario(t, seed, topologies[seed%uint64(len(topologies))]))
 			q.startNodes()
+			if seed/uint64(len(topologies))%2 == 1 {
+				q.retainVersions(sequenceRetention, q.listCompanies()...)
+			}
 			q.runSteps()
 		})
 	}

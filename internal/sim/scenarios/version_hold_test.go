@@ -185,3 +185,22 @@ func TestAddedMemberRefusesAReplayUnderARetention(t *testing.T) {
 	err := daemon.CheckReplay(s.GetNode(ledger.ClusterID{Company: 3}.Orderer(0)).Directory)
 	s.requireTrue(err != nil && daemon.CheckReplay(s.GetDirectory(3)) == nil, "the check of the replay gives %v, expected a refusal only after the addition", err)
 }
+
+func TestRetentionThatFollowsAReadIsHeldForALateMember(t *testing.T) {
+	s := startSingleNodeTiers(t, ledger.Format4, "a+b+c+d+e", "a+b+c")
+	s.requireNoError(s.checkReadBeforeRetention())
+}
+
+// checkReadBeforeRetention returns an error unless d, which joins orders late, executes a read from before the retention of all.
+func (s *scenario) checkReadBeforeRetention() error {
+	all, orders := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c")
+	joinCollection := require.Value(s.ApproveAddition(orders, 4))
+	s.waitUntilJoinBlock(orders, 4)
+	s.commitBlocks(all, 1)
+	s.requireApplied(s.submitCopy(1, orders, all))
+	s.retainVersionsOf(all)
+	s.passRetentions(all)
+	s.requireNoError(joinCollection())
+	s.requireNoError(s.GetOperator(4).ReissueProfiles())
+	return s.checkReceipt(s.submitAdd(4, orders, 0))
+}
