@@ -96,7 +96,7 @@ func (a *Archive) HandleMessage(from ledger.NodeID, message *wire.Message) error
 	return nil
 }
 
-// getWholeRequest returns the BlockRequest in message, or nil. A former member gets the batches with their blocks, since the log answers no request of it for them.
+// getWholeRequest returns the BlockRequest in message, or nil. A former member gets the batches with their blocks, since a peer of v0.3.0 answers no request of it for them.
 func (a *Archive) getWholeRequest(from ledger.NodeID, message *wire.Message) *wire.BlockRequest {
 	request := message.GetBlockRequest()
 	if request.GetOmitBatches() && a.IsFormerMember(from) {

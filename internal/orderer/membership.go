@@ -42,13 +42,15 @@ func (l *collectionLog) needsBlocksToLeave(change *ledger.MembershipChange) bool
 	return l.voter != nil && !l.isRecovering() && l.voter.replica.GetMembershipChange() == nil && l.awaitsDependentClosure(change)
 }
 
-// isArchiveQuery reports whether message asks an archive for an epoch in which the company of peer was a member. A former
+// isArchiveQuery reports whether message asks for an ended epoch in which the company of peer was a member. A former
 // member has no other source of the blocks that it has missed, and its other collections may name them.
 func (l *collectionLog) isArchiveQuery(peer ledger.NodeID, message *wire.Message) bool {
 	company := peer.Cluster().Company
 	isQuery := (message.GetStatus() != nil || message.GetBlockRequest() != nil) && l.findArchive(message.Epoch) != nil
+	// The mempool selects the batches of those epochs.
+	isFetch := message.GetFetchControl() != nil || message.GetBatchFetch() != nil && message.Fetch != nil && !slices.Contains(l.committee.Members, company)
 	return peer.Role() == ledger.RoleOrderer && slices.ContainsFunc(l.pastEpochs, func(epoch pastEpoch) bool {
-		return slices.Contains(epoch.committee.Members, company) && (isQuery && epoch.committee.Epoch == message.Epoch || message.GetFetchControl() != nil)
+		return slices.Contains(epoch.committee.Members, company) && (isQuery && epoch.committee.Epoch == message.Epoch || isFetch)
 	})
 }
 

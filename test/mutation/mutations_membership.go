@@ -19,6 +19,8 @@ func init() {
 		mutation{"Membership: omitted members hold back deletions", "internal/executor/pruning.go", "unawareCount >= minOmittingQuorum", "unawareCount < 0"},
 		mutation{"Hold: keeps the earliest position", "internal/executor/apply/horizon.go", " || header.HoldsVersions()", ""},
 		mutation{"Hold: ends only with every cluster", "internal/orderer/version_hold.go", "<= 2*h.log.directory.OrdererFaults", "== 0"},
+		mutation{"Membership: no later batch for a former member", "internal/orderer/mempool/fetch_server.go", "if isFormerMember && !slices", "if false && !slices"},
+		mutation{"Membership: no unordered batch for a former member", "internal/orderer/mempool/fetch_server.go", "if isFormerMember {", "if false {"},
 		disable("Membership: dependents close first", ordererFile, "!l.frontiers.IsClosureUsable(dependent.ID)"),
 	)
 }

@@ -67,7 +67,13 @@ func (m *Mempool) findRequestedBatches(
 		uncommitted = m.pool.replica.IndexUncommittedBatches()
 	}
 	costBytes := len(uncommitted) * indexedBatchCostBytes
+	// A former member gets only the committed batches of its epochs.
+	company := requester.Cluster().Company
+	isFormerMember := !slices.Contains(m.log.GetCommittee().Members, company)
 	addUncommitted := func(digests []byte) {
+		if isFormerMember {
+			return
+		}
 		for digest := range ledger.SplitDigests(digests) {
 			batch := m.findUnordered(requester, digest)
 			if batch == nil && uncommitted != nil {
@@ -83,11 +89,14 @@ func (m *Mempool) findRequestedBatches(
 	}
 	addUncommitted(request.GetOfferedDigests())
 	var committed []*wire.BlockDigests
-	joinHeight := m.log.GetCommitted().FindJoinHeight(requester.Cluster().Company)
+	joinHeight := m.log.GetCommitted().FindJoinHeight(company)
 	isRequested := map[ledger.Hash]bool{}
 	for _, block := range request.GetBlocks() {
 		if block.GetHeight() <= joinHeight || block.Height > m.log.GetCommitted().Height {
 			addUncommitted(block.GetDigests())
+			continue
+		}
+		if isFormerMember && !slices.Contains(m.log.FindCommittee(block.Height).Members, company) {
 			continue
 		}
 		committed = append(committed, block)

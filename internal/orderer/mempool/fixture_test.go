@@ -77,6 +77,7 @@ func (v *testVoter) newMempool(env node.Env, id ledger.NodeID, log mempool.Log, 
 	return mempool.New(env, v.attachFetcher(v.buildConfig(id), fetch.New(env, fetch.Config{Self: id})), log, snapshot)
 }
 
+func (v *testVoter) FindCommittee(uint64) *consensus.Committee     { return v.committee }
 func (v *testVoter) GetCommittee() *consensus.Committee            { return v.committee }
 func (v *testVoter) GetUplinks() *mempool.Uplinks                  { return &mempool.Uplinks{} }
 func (v *testVoter) GetReadGate() mempool.ReadGate                 { return v.readGate }

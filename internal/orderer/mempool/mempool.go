@@ -19,6 +19,8 @@ import (
 type Log interface {
 	// GetCommittee returns the committee that orders the block after the committed one.
 	GetCommittee() *consensus.Committee
+	// FindCommittee returns the committee that ordered a committed height.
+	FindCommittee(height uint64) *consensus.Committee
 	GetLeader() ledger.NodeID
 	GetCommitted() *ledger.Header
 	GetDelivered() *ledger.Header

@@ -1,9 +1,11 @@
 package scenarios
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/bench/workload"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer"
@@ -87,4 +89,63 @@ func TestRecoveringOrdererSendsARemovedMemberNoBatch(t *testing.T) {
 	}
 	s.runFor(5 * time.Second)
 	s.requireTrue(answerCounts[2] > 0 && answerCounts[3] == 0, "b got %d messages with batches and c %d, expected some and none", answerCounts[2], answerCounts[3])
+}
+
+func TestFormerMemberGetsOnlyTheBatchesOfItsEpochs(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, sim.NewTopology(1, 1, 0, 0, "a+b+c"))
+	collection, removed := s.FindCollection("a+b+c"), s.GetNode(ledger.ClusterID{Company: 3}.Orderer(0))
+	s.makeFaulty(removed.ID)
+	var digests []byte
+	var servedBaseHeights []uint64
+	isRemoved := false
+	s.SendObservers = append(s.SendObservers, func(from, to ledger.NodeID, message *wire.Message) {
+		for _, encoded := range message.GetBatches().GetBatches() {
+			batch := require.Value(s.Parameters.ParseBatch(collection, encoded))
+			if digests = append(digests, batch.Digest[:]...); isRemoved && to == removed.ID && from.Cluster().Company != 3 {
+				servedBaseHeights = append(servedBaseHeights, batch.BaseHeight)
+			}
+		}
+	})
+	s.startNodes()
+	s.commitBlocks(collection, 3)
+	s.removeAllBut(collection, 1, 2)
+	removalHeight := s.getCommittedTip(collection).Height
+	isRemoved = true
+	s.commitBlocks(collection, 3)
+	s.stopCompany(2)
+	s.submitAdd(1, collection, 0)
+	s.runFor(time.Second)
+	for height := range removalHeight + 6 {
+		request := &wire.BatchFetch{OfferedDigests: digests, Blocks: []*wire.BlockDigests{{Height: height, Digests: digests}}}
+		removed.Host.GetEnv().Send(&wire.Message{
+			Collection: uint64(collection.ID), Body: &wire.Message_BatchFetch{BatchFetch: request},
+			Fetch: &wire.FetchHeader{Part: wire.FetchPart_FETCH_PART_QUERY, RequestId: height + 1},
+		}, s.Parameters.ListOrderers(firstCluster)...)
+		s.runFor(100 * time.Millisecond)
+	}
+	s.requireTrue(len(servedBaseHeights) > 0 && slices.Max(servedBaseHeights) < removalHeight,
+		"c got batches with the base heights %v, expected some, and all below %d", servedBaseHeights, removalHeight)
+}
+
+// d gets the headers of a large block, and none of its batches until the other approvers have committed the closure.
+func TestApproverFetchesBatchesAfterTheOthersHaveClosed(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, newTopology(1, "a+b+c+d"))
+	collection, closure := s.FindCollection("a+b+c+d"), newClosure(1, 2, 3, 4)
+	s.startNodes()
+	s.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
+		hasBatches := message.GetBatches() != nil || slices.ContainsFunc(message.GetBlocks().GetBlocks(), func(block *wire.Block) bool { return len(block.Batches) > 0 })
+		return to.Cluster().Company == 4 && to.Role() == ledger.RoleOrderer && hasBatches
+	}
+	put := s.newArrival(workload.Put, collection, workload.NewDocumentKey(0))
+	put.Document = make([]byte, ledger.MaxValueBytes)
+	s.awaitReceipt(s.getClient(1).Submit(put)[0])
+	s.runFor(time.Second)
+	s.ChangeMembership(collection, closure)
+	s.awaitMembershipChange(collection, newClosure(1, 2, 3))
+	s.runFor(time.Second)
+	s.requireTrue(s.getStatus(ledger.ClusterID{Company: 4}.Orderer(0), collection).Height == 0, "d has the large block")
+	s.isDropped = nil
+	s.awaitMembershipChange(collection, closure)
 }

@@ -16,6 +16,7 @@ Its answers have `Ended` set, and so count neither for a catch-up nor as a witne
 block in a term of theirs, whose certificate an omitted approver cannot verify. That approver then reported an honest peer, as `TestClosureIsRepeatedWithoutFailedApprover` showed.
 An archive now answers only the approvers of the term that ended its epoch.
 
-**Limit.** A voter that has received a block without its batches, and whose last source commits the closure before it has fetched them, is not covered by the test.
+**A remainder in v0.3.0.** A voter that had a block without its batches when the others committed the closure waited for good, as a model-written test showed. A former member
+now also gets the committed batches of its epochs, and no others (`TestFormerMemberGetsOnlyTheBatchesOfItsEpochs`). An omitted company now gets [the blocks before the change](../membership-source/removal-stalls-other-collection.md).
 
 An independent model-written review accepted both versions by reading, and had missed that mistake too.
