@@ -104,6 +104,7 @@ func (l *collectionLog) startRole() {
 func (l *collectionLog) enterNextEpoch() {
 	l.catchUp.endEpoch()
 	ended := l.committee
+	l.epochPeers = 0
 	err := l.loadEndedEpochs()
 	if err == nil && l.committee == ended {
 		err = errors.New("the store lacks the epoch's end") // Its write has failed.
@@ -131,6 +132,7 @@ func (l *collectionLog) handleConsensusMessage(from ledger.NodeID, message *wire
 	case epoch > l.committee.Epoch:
 		return nil
 	case epoch == l.committee.Epoch && l.voter != nil:
+		l.noteEpochStatus(from, message.GetStatus())
 		return l.voter.replica.HandleMessage(from, message)
 	case l.findArchive(epoch) != nil:
 		return l.findArchive(epoch).HandleMessage(from, message)

@@ -29,6 +29,8 @@ type collectionLog struct {
 	// committee is that of the epoch after the committed block.
 	committee  *consensus.Committee
 	pastEpochs []pastEpoch
+	// epochPeers has a bit for each orderer of this cluster whose last status of the current epoch has not ended it.
+	epochPeers uint32
 	erasure    erasureProgress
 	outdated   outdatedLog
 	// membershipChanges are those that this company has approved.

@@ -25,15 +25,29 @@ func (l *collectionLog) isFormerMember(peer ledger.NodeID) bool {
 }
 
 // isWithheld reports whether message may not pass between peer and a recovering orderer, because an approved change omits peer.
-// That orderer may already hold batches from after the change, although its log lacks it. A voter still exchanges the other
-// messages: the change may be pending, and only an omitted member may have the blocks before an addition.
+// That orderer may already hold batches from after the change, although its log lacks it. A voter exchanges the other
+// messages while its own cluster is still in its epoch: the change is then pending, or only an omitted member has the blocks before an addition.
 func (l *collectionLog) isWithheld(peer ledger.NodeID, message *wire.Message, isOutgoing bool) bool {
 	disclosesBatches := message.GetBatchFetch() != nil || message.GetBatchRequest() != nil
 	if isOutgoing {
 		disclosesBatches = message.GetBatches() != nil
 	}
-	return len(l.membershipChanges) > 0 && (disclosesBatches || l.voter == nil) && l.isRecovering() &&
+	return len(l.membershipChanges) > 0 && (disclosesBatches || l.voter == nil || !l.isClusterInEpoch()) && l.isRecovering() &&
 		slices.ContainsFunc(l.membershipChanges, func(change *ledger.MembershipChange) bool { return change.Omits(l.collection, peer.Cluster().Company) })
+}
+
+// noteEpochStatus takes each status of the current epoch.
+func (l *collectionLog) noteEpochStatus(from ledger.NodeID, status *wire.Status) {
+	if status != nil && from.Cluster() == l.self.Cluster() {
+		if l.epochPeers &^= 1 << from.Index(); !status.Ended {
+			l.epochPeers |= 1 << from.Index()
+		}
+	}
+}
+
+// isClusterInEpoch reports whether an honest orderer of this cluster has stated that the current epoch continues, if the cluster has other ones.
+func (l *collectionLog) isClusterInEpoch() bool {
+	return len(l.clusterPeers) == 0 || countBits(l.epochPeers) > l.directory.OrdererFaults
 }
 
 // needsBlocksToLeave holds at a voter that cannot start the closure yet, since a dependent may name blocks that only the other
@@ -49,14 +63,15 @@ func (l *collectionLog) isArchiveQuery(peer ledger.NodeID, message *wire.Message
 	isQuery := (message.GetStatus() != nil || message.GetBlockRequest() != nil) && l.findArchive(message.Epoch) != nil
 	// The mempool selects the batches of those epochs.
 	isFetch := message.GetFetchControl() != nil || message.GetBatchFetch() != nil && message.Fetch != nil && !slices.Contains(l.committee.Members, company)
-	return peer.Role() == ledger.RoleOrderer && slices.ContainsFunc(l.pastEpochs, func(epoch pastEpoch) bool {
+	// A member that was omitted before it started could not execute the reads in those blocks, since its hold has ended.
+	return peer.Role() == ledger.RoleOrderer && !l.started.isLate[company] && slices.ContainsFunc(l.pastEpochs, func(epoch pastEpoch) bool {
 		return slices.Contains(epoch.committee.Members, company) && (isQuery && epoch.committee.Epoch == message.Epoch || isFetch)
 	})
 }
 
 // sharesDependent reports whether company orders a log here that lists this one.
 func (l *collectionLog) sharesDependent(company ledger.CompanyID) bool {
-	return slices.ContainsFunc(l.dependents, func(dependent *collectionLog) bool {
+	return !l.started.isLate[company] && slices.ContainsFunc(l.dependents, func(dependent *collectionLog) bool {
 		return slices.Contains(dependent.committee.Members, company) && slices.Contains(dependent.history.committed.Dependencies, l.collection.ID)
 	})
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // The orderers of d lose messages until the others have committed a large write and the closure, and none afterwards.
-func TestKnownBugApproverWithoutBatchesMissesClosure(t *testing.T) {
+func TestApproverWithoutBatchesGetsClosure(t *testing.T) {
 	t.Parallel()
 	checkCatchUp := func(isDropped func(*wire.Message) bool) error {
 		s := newScenario(t, 0, sim.NewTopology(1, 1, 0, 0, "a+b+c+d"))
@@ -37,5 +37,5 @@ func TestKnownBugApproverWithoutBatchesMissesClosure(t *testing.T) {
 		return nil
 	}
 	require.NoError(t, checkCatchUp(func(*wire.Message) bool { return true }))
-	require.ExpectFailure(t, checkCatchUp(func(message *wire.Message) bool { return message.GetBatches() != nil }), "lacks the closure")
+	require.NoError(t, checkCatchUp(func(message *wire.Message) bool { return message.GetBatches() != nil }))
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"pinegate.example/cordon/internal/bench/workload"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer"
@@ -126,26 +125,4 @@ func TestFormerMemberGetsOnlyTheBatchesOfItsEpochs(t *testing.T) {
 	}
 	s.requireTrue(len(servedBaseHeights) > 0 && slices.Max(servedBaseHeights) < removalHeight,
 		"c got batches with the base heights %v, expected some, and all below %d", servedBaseHeights, removalHeight)
-}
-
-// d gets the headers of a large block, and none of its batches until the other approvers have committed the closure.
-func TestApproverFetchesBatchesAfterTheOthersHaveClosed(t *testing.T) {
-	t.Parallel()
-	s := newScenario(t, 0, newTopology(1, "a+b+c+d"))
-	collection, closure := s.FindCollection("a+b+c+d"), newClosure(1, 2, 3, 4)
-	s.startNodes()
-	s.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
-		hasBatches := message.GetBatches() != nil || slices.ContainsFunc(message.GetBlocks().GetBlocks(), func(block *wire.Block) bool { return len(block.Batches) > 0 })
-		return to.Cluster().Company == 4 && to.Role() == ledger.RoleOrderer && hasBatches
-	}
-	put := s.newArrival(workload.Put, collection, workload.NewDocumentKey(0))
-	put.Document = make([]byte, ledger.MaxValueBytes)
-	s.awaitReceipt(s.getClient(1).Submit(put)[0])
-	s.runFor(time.Second)
-	s.ChangeMembership(collection, closure)
-	s.awaitMembershipChange(collection, newClosure(1, 2, 3))
-	s.runFor(time.Second)
-	s.requireTrue(s.getStatus(ledger.ClusterID{Company: 4}.Orderer(0), collection).Height == 0, "d has the large block")
-	s.isDropped = nil
-	s.awaitMembershipChange(collection, closure)
 }

@@ -204,3 +204,23 @@ func (s *scenario) checkReadBeforeRetention() error {
 	s.requireNoError(s.GetOperator(4).ReissueProfiles())
 	return s.checkReceipt(s.submitAdd(4, orders, 0))
 }
+
+// The removal ends the hold, so d could not execute the read.
+func TestMemberThatIsOmittedBeforeItStartsGetsNoBlock(t *testing.T) {
+	s := startSingleNodeTiers(t, ledger.Format4, "a+b+c+d+e", "a+b+c")
+	all, orders := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c")
+	s.retainVersionsOf(all)
+	joinCollection := require.Value(s.ApproveAddition(orders, 4))
+	s.waitUntilJoinBlock(orders, 4)
+	joinHeight := s.getCommittedTip(orders).Height
+	s.commitBlocks(all, 1)
+	s.requireApplied(s.submitCopy(1, orders, all))
+	s.removeAllBut(orders, 1, 2, 3)
+	s.passRetentions(all)
+	s.requireNoError(joinCollection())
+	s.runFor(20 * time.Second)
+	s.requireTrue(s.getStatus(ledger.ClusterID{Company: 4}.Orderer(0), orders).Height == joinHeight, "d has got blocks")
+	s.closeAlone(4, orders)
+	s.requireNoError(s.GetOperator(4).ReissueProfiles())
+	s.readIncrementCount(4, orders)
+}

@@ -17,6 +17,6 @@ block in a term of theirs, whose certificate an omitted approver cannot verify. 
 An archive now answers only the approvers of the term that ended its epoch.
 
 **A remainder in v0.3.0.** A voter that had a block without its batches when the others committed the closure waited for good, as a model-written test showed. A former member
-now also gets the committed batches of its epochs, and no others (`TestFormerMemberGetsOnlyTheBatchesOfItsEpochs`). An omitted company now gets [the blocks before the change](../membership-source/removal-stalls-other-collection.md).
+now also gets the committed batches of its epochs, and no others (`TestApproverWithoutBatchesGetsClosure` and `TestFormerMemberGetsOnlyTheBatchesOfItsEpochs`). An omitted company now gets [the blocks before the change](../membership-source/removal-stalls-other-collection.md).
 
 An independent model-written review accepted both versions by reading, and had missed that mistake too.
