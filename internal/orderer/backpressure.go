@@ -29,9 +29,13 @@ func (l *collectionLog) chargeBudgets(header *ledger.Header, batches []*ledger.B
 	l.budgetShare.NoteDelivery()
 	if header.GetRules().ChargesWork {
 		hasRelease := l.directory.IsCheckpoint(header) || admission.HasRepliesFrom(l.self.Cluster(), batches)
-		l.budgetShare.Work.HasByteSlowdowns = header.GetRules().HasByteSlowdowns
+		l.updateSlowdownRule()
 		l.budgetShare.Work.AddBlock(header.Height, header.ComputeShardWork(l.self.Cluster().Shard), hasRelease, l.committee.Voters)
 	}
+}
+
+func (l *collectionLog) updateSlowdownRule() {
+	l.budgetShare.Work.HasByteSlowdowns = l.history.committed.GetRules().HasByteSlowdowns
 }
 
 // noteAnswered takes the height of a verified release.
@@ -42,6 +46,7 @@ func (l *collectionLog) noteAnswered(height uint64) {
 }
 
 func (l *collectionLog) handleBudgetRequest(from ledger.NodeID, request *wire.BudgetRequest) error {
+	l.updateSlowdownRule()
 	err := l.budgetShare.Work.HandleRequest(from, request)
 	if l.voter != nil {
 		l.voter.replica.Advance() // The delay of a vote may have become shorter.

@@ -122,8 +122,8 @@ func TestFirstBlockOfInactiveCollectionDoesNotWait(t *testing.T) {
 func TestInvalidMessagesAreRefused(t *testing.T) {
 	b, _ := newTestBudget()
 	sender := partnerCluster.Orderer(0)
-	if b.NewShare(1).Work.HandleRequest(sender, &wire.BudgetRequest{Step: uint32(maxByteSlowdownStep) + 1}) == nil {
-		t.Error("a request above maxByteSlowdownStep was accepted")
+	if b.NewShare(1).Work.HandleRequest(sender, &wire.BudgetRequest{Step: uint32(maxSlowdownStep) + 1}) == nil {
+		t.Error("a request above maxSlowdownStep was accepted")
 	}
 	if b.HandleInterval(sender, &wire.BlockInterval{Step: uint32(maxIntervalStep) + 1}) == nil {
 		t.Error("a request above maxIntervalStep was accepted")

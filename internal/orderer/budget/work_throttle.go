@@ -46,7 +46,7 @@ type WorkThrottle struct {
 	voters []ledger.NodeID
 	// peakWorkSeconds is the highest work of the recent proposals, and peakByteWorkSeconds that of their bytes.
 	peakWorkSeconds, peakByteWorkSeconds decayingValue
-	// HasByteSlowdowns is the rule of the last delivered block. Orderers of v0.3.0 refuse a step above maxSlowdownStep.
+	// HasByteSlowdowns is the rule of the last committed block. Orderers of v0.3.0 refuse a step above maxSlowdownStep.
 	HasByteSlowdowns bool
 }
 
@@ -78,9 +78,7 @@ func (w *WorkThrottle) updateRequest(voters []ledger.NodeID) (isSent bool) {
 		growthSteps := int(w.backlog.growth / escalationWork)
 		// The backlogged collections share the executors.
 		own = step(min(1+bits.Len(uint(b.countCompetingBacklogs(now)-1))+growthSteps, int(maxSlowdownStep)))
-		if own = max(own, w.backlog.speed.getStep(now)); !w.HasByteSlowdowns {
-			own = min(own, maxSlowdownStep)
-		}
+		own = min(max(own, w.backlog.speed.getStep(now)), w.getMaxStep())
 	}
 	if !w.toVoters.isOutdated(own, now) {
 		return false
@@ -91,6 +89,13 @@ func (w *WorkThrottle) updateRequest(voters []ledger.NodeID) (isSent bool) {
 	return true
 }
 
+func (w *WorkThrottle) getMaxStep() step {
+	if w.HasByteSlowdowns {
+		return maxByteSlowdownStep
+	}
+	return maxSlowdownStep
+}
+
 func (w *WorkThrottle) sendRequest(recipients ...ledger.NodeID) {
 	body := &wire.Message_BudgetRequest{BudgetRequest: &wire.BudgetRequest{Step: uint32(w.toVoters.step)}}
 	w.budget.sendMessage(&wire.Message{Collection: uint64(w.collection), Body: body}, recipients)
@@ -98,8 +103,8 @@ func (w *WorkThrottle) sendRequest(recipients ...ledger.NodeID) {
 
 // HandleRequest takes the request of a member's orderer.
 func (w *WorkThrottle) HandleRequest(from ledger.NodeID, request *wire.BudgetRequest) error {
-	if step(request.GetStep()) > maxByteSlowdownStep {
-		return fmt.Errorf("budget request has step %d, which exceeds %d", request.GetStep(), maxByteSlowdownStep)
+	if step(request.GetStep()) > w.getMaxStep() {
+		return fmt.Errorf("budget request has step %d, which exceeds %d", request.GetStep(), w.getMaxStep())
 	}
 	w.requests.addRequest(from, step(request.GetStep()), w.budget.env.Now())
 	return nil

@@ -105,3 +105,23 @@ func TestMeasuredSlowdownExceeds32OnlyWithByteSlowdowns(t *testing.T) {
 		}
 	}
 }
+
+func TestVoterObeysSlowdownAbove32OnlyWithByteSlowdowns(t *testing.T) {
+	const work = 4 * time.Millisecond
+	for hasByteSlowdowns, expectedDelay := range map[bool]time.Duration{false: 32 * work, true: 512 * work} {
+		b, _ := newTestBudget()
+		w := &b.NewShare(1).Work
+		w.HasByteSlowdowns = hasByteSlowdowns
+		for requested := maxSlowdownStep; requested <= maxByteSlowdownStep+1; requested++ {
+			isValid := requested == maxSlowdownStep || hasByteSlowdowns && requested <= maxByteSlowdownStep
+			for index := range 3 {
+				if err := w.HandleRequest(partnerCluster.Orderer(index), &wire.BudgetRequest{Step: uint32(requested)}); (err == nil) != isValid {
+					t.Errorf("with HasByteSlowdowns %t, a request of step %d has the error %v", hasByteSlowdowns, requested, err)
+				}
+			}
+		}
+		if delay := w.NoteProposal(work, work); delay != expectedDelay {
+			t.Errorf("with HasByteSlowdowns %t, the vote delay is %v, expected %v", hasByteSlowdowns, delay, expectedDelay)
+		}
+	}
+}

@@ -1,6 +1,6 @@
 # A slow executor reports ready, and receipts wait for it after a peer's crash
 
-**Found by** [a run on separate machines](../../separate-machines-latency.md#open-problems), and reproduced by a model-run test of v0.3.0.
+**Open, apart from readiness.** Found by [a run on separate machines](../../separate-machines-latency.md#open-problems), and reproduced by a model-run test of v0.3.0.
 
 **Symptom.** One of three executors was slow under load. When a second one stopped, receipts waited until the first had caught up. In the simulator it reported ready while 1,780 blocks behind.
 

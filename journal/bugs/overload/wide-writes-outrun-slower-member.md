@@ -10,6 +10,7 @@
 to the work of bytes, so a faulty member gains little power over small transactions. Format 3 gets the earlier start, but keeps the limit of 32, which orderers of v0.3.0 enforce.
 
 **Failed attempts.** Ending the slowdown with the backlog let the waiting batches in at once, and the lag passed 15 s again. Lowering it every 2 s did too, since full blocks give feedback more slowly.
+Voters at first obeyed the higher requests in every format, which a model-written review found.
 The simulated lag now stays below 10 s.
 
 **Cost.** After an overload, blocks stay slower for up to 16 s. A faulty member can limit a shared collection to about 320 KiB per second and shard, instead of 5 MiB.
