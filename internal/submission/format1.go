@@ -109,10 +109,11 @@ func EncodeFormat1ClientIDs(publicKeys [][]byte) (encoded []byte) {
 }
 
 // ListFormat1ClientIDs returns the IDs under which blocks of format 1 may have stored outcomes of the client, for a
-// submission that Admit accepts. In such a block, that is only the ID of the signing key.
+// submission that Admit accepts. In such a block, that is only the ID of the signing key. Format 1 also plans
+// rejected submissions, and the ID is zero if the credential is malformed.
 func (o *Opened) ListFormat1ClientIDs() []contract.ClientID {
 	if o.format1 != nil {
-		return o.credential.format1ClientIDs[:1]
+		return []contract.ClientID{o.GetClientID()}
 	}
 	return o.credential.format1ClientIDs
 }

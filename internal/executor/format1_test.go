@@ -90,22 +90,15 @@ func TestKnownBugModifiedClientGetsRefusalOfAppliedFormat1Call(t *testing.T) {
 }
 
 // The orderers of v0.1.0 could not check a credential, which was inside the ciphertext.
-func TestKnownBugMalformedCredentialInFormat1BlockCrashesExecutor(t *testing.T) {
-	executeCrossShardWrite := func(hasValidCredential bool) (violation error) {
-		w, profile := newFormat1World(t)
-		credential := []byte("malformed")
-		if hasValidCredential {
-			credential = wire.Encode(profile.Credentials[0])
-		}
-		defer func() {
-			if cause := recover(); cause != nil {
-				violation = fmt.Errorf("the executor panics: %v", cause)
-			}
-		}()
-		write := w.private.newRequest(newAdd(formatKeyOnShard(w, 0, 0), 1), newAdd(formatKeyOnShard(w, 1, 1), 1))
-		w.executeInFormat1(w.private, write, profile.SigningSeed, credential)
-		return nil
+func TestMalformedCredentialInFormat1BlockChangesNothing(t *testing.T) {
+	w, profile := newFormat1World(t)
+	log, keys := w.private, [][]byte{formatKeyOnShard(w, 0, 0), formatKeyOnShard(w, 1, 1)}
+	for _, credential := range [][]byte{[]byte("malformed"), wire.Encode(profile.Credentials[0])} {
+		w.executeInFormat1(log, log.newRequest(newAdd(keys[0], 1), newAdd(keys[1], 1)), profile.SigningSeed, credential)
 	}
-	require.NoError(t, executeCrossShardWrite(true))
-	require.ExpectFailure(t, executeCrossShardWrite(false), "nil pointer dereference")
+	for shard, key := range keys {
+		if value := w.readRecord(log, getExecutorID(shard, 0), key); string(value.Data) != "1" || value.Position != 2 {
+			t.Errorf("shard %d has the value %q of position %d, expected only the addition at position 2", shard, value.Data, value.Position)
+		}
+	}
 }
