@@ -2,9 +2,13 @@ package apply
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/executor/plan"
@@ -15,12 +19,14 @@ import (
 )
 
 // A base erases the blocks before it, but a later block can hold a copy of their values. A reused idempotency key rewrites
-// an outcome with its result, and in format 3 a repetition stages its values again. Either needs an unexpired outcome
+// an outcome with its result, and a repetition can stage its values again. Either needs an unexpired outcome
 // from before the base, so only the blocks until the last such expiry can have a copy.
 
 const (
 	// maxOutcomeSeconds bounds the log time from the block that writes an outcome to its expiry. The hour covers the submission's lifetime.
 	maxOutcomeSeconds = uint64((ledger.OutcomeRetention + ledger.ClaimValidity + time.Hour) / time.Second)
+	// maxClaimSeconds is likewise the time in which a repetition needs no new claim. Only then can it stage values in format 4.
+	maxClaimSeconds = uint64((ledger.ClaimValidity + time.Hour) / time.Second)
 	// copyScanStepBytes bounds the block records that one step reads.
 	copyScanStepBytes = 4 << 20
 )
@@ -31,9 +37,9 @@ type CopyScan struct {
 	loader Loader
 	base   *wire.Snapshot
 	// height is that of the last scanned block. isComplete is set once no later block can have a copy.
-	height            uint64
-	isComplete        bool
-	lastExpirySeconds uint64
+	height                          uint64
+	isComplete                      bool
+	firstSeconds, lastExpirySeconds uint64
 	// cleanPosition precedes every outcome whose result a scanned block has copied.
 	cleanPosition uint64
 
@@ -51,7 +57,7 @@ type stagingState uint8
 const (
 	// stagingPending values await their transaction.
 	stagingPending stagingState = iota
-	// stagingSuspect values have expired, or their transaction has loaded them and written no outcome. They may be a repetition's.
+	// stagingSuspect values have expired, or their transaction has loaded them without executing. They may be a repetition's.
 	stagingSuspect
 	// stagingExecuted values belong to a transaction that first executed after the base.
 	stagingExecuted
@@ -61,6 +67,7 @@ type stagedWrite struct {
 	key                   []byte
 	digest                ledger.Hash
 	height, expirySeconds uint64
+	firstValueHash        ledger.Hash
 }
 
 // NewCopyScan returns a scan that has read nothing. base is the installed one.
@@ -113,11 +120,12 @@ func (c *CopyScan) scanBlock(header *ledger.Header, writes []*wire.RecordWrite) 
 		if err != nil {
 			return err
 		}
-		c.hasPurge, c.lastExpirySeconds = purgePosition > 0, nowSeconds+maxOutcomeSeconds
+		c.hasPurge, c.firstSeconds, c.lastExpirySeconds = purgePosition > 0, nowSeconds, nowSeconds+maxOutcomeSeconds
 	}
 	for ; len(c.recent) > 0 && c.recent[0].expirySeconds < nowSeconds; c.recent = c.recent[1:] {
 		c.advanceStaging(c.recent[0].key, stagingSuspect)
 	}
+	mayRepeatStaging := nowSeconds <= c.lastExpirySeconds && (!header.GetRules().CopiesNoErasableValues || nowSeconds <= c.firstSeconds+maxClaimSeconds)
 	for _, write := range writes {
 		switch {
 		case records.Namespace(write.Namespace) == records.NamespaceExchange: // A load record.
@@ -127,12 +135,32 @@ func (c *CopyScan) scanBlock(header *ledger.Header, writes []*wire.RecordWrite) 
 			if err := c.scanOutcome(write); err != nil {
 				return err
 			}
-		case plan.IsStagedKey(write.Key) && c.hasPurge && nowSeconds <= c.lastExpirySeconds && !header.GetRules().CopiesNoErasableValues:
+		case plan.IsStagedKey(write.Key) && c.hasPurge && mayRepeatStaging:
 			c.scanStagedValues(write, header.Height)
 		}
 	}
+	c.removeExecutedStagings(writes)
 	c.isComplete = nowSeconds > c.lastExpirySeconds+stagedValueSeconds
 	return nil
+}
+
+// removeExecutedStagings ends a block. The shard with a claim stores no outcome, so the written values show the execution there.
+func (c *CopyScan) removeExecutedStagings(writes []*wire.RecordWrite) {
+	getWrittenHashes := sync.OnceValue(func() map[ledger.Hash]bool {
+		hashes := map[ledger.Hash]bool{}
+		for _, write := range writes {
+			if records.Namespace(write.Namespace) == records.NamespaceUser {
+				hashes[sha256.Sum256(write.Data)] = true
+			}
+		}
+		return hashes
+	})
+	c.recent = slices.DeleteFunc(c.recent, func(staged stagedWrite) bool {
+		if c.stagingStates[string(staged.key)] == stagingSuspect && getWrittenHashes()[staged.firstValueHash] {
+			c.advanceStaging(staged.key, stagingExecuted)
+		}
+		return c.stagingStates[string(staged.key)] == stagingExecuted
+	})
 }
 
 func (c *CopyScan) scanStagedValues(write *wire.RecordWrite, height uint64) {
@@ -140,7 +168,8 @@ func (c *CopyScan) scanStagedValues(write *wire.RecordWrite, height uint64) {
 	if c.stagingStates[string(write.Key)] = state; state != stagingExecuted {
 		expirySeconds, values := records.CutExpiry(write.Data)
 		digest, _ := contract.ComputeStagedDigest(values) // Execution has checked the values.
-		c.recent = append(c.recent, stagedWrite{bytes.Clone(write.Key), digest, height, expirySeconds})
+		firstValue, _ := protowire.ConsumeBytes(values)
+		c.recent = append(c.recent, stagedWrite{bytes.Clone(write.Key), digest, height, expirySeconds, sha256.Sum256(firstValue)})
 	}
 }
 
@@ -163,13 +192,11 @@ func (c *CopyScan) scanOutcome(write *wire.RecordWrite) error {
 	switch {
 	case err != nil || outcome.IsFence || isClaim(outcome):
 	case outcome.Position > c.base.Position:
-		c.recent = slices.DeleteFunc(c.recent, func(staged stagedWrite) bool {
-			isExecuted := plan.IsStagedKeyOf(staged.key, write.Key, staged.digest)
-			if isExecuted {
+		for _, staged := range c.recent {
+			if plan.IsStagedKeyOf(staged.key, write.Key, staged.digest) {
 				c.advanceStaging(staged.key, stagingExecuted)
 			}
-			return isExecuted
-		})
+		}
 	default:
 		expirySeconds, _ := records.CutExpiry(write.Data)
 		c.lastExpirySeconds = max(c.lastExpirySeconds, expirySeconds)

@@ -21,8 +21,8 @@ func (r *Run) storeStagedValues(t *plan.Transaction) (Answer, error) {
 	// A provisional result has no proof.
 	answer, staged := Answer{t, &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED, Provisional: true}, t.Position}, t.Body.StagedValues
 	if r.environment.Rules.CopiesNoErasableValues {
-		if hasOutcome, err := r.hasLocalOutcome(t); hasOutcome || err != nil {
-			return answer, err // The staged transaction is a repetition, whose values may have been purged since.
+		if isRepeated, err := r.mayBeRepetition(t); isRepeated || err != nil {
+			return answer, err // The values may have been purged since the first execution.
 		}
 	}
 	r.repeatData = append(records.AppendExpiry(r.repeatData[:0], r.Block.Header.GetLogSeconds()+stagedValueSeconds), staged.Encoded...)
@@ -30,15 +30,16 @@ func (r *Run) storeStagedValues(t *plan.Transaction) (Answer, error) {
 	return answer, nil
 }
 
-// hasLocalOutcome reports whether this shard has an outcome or a fence under the idempotency key of t.
-func (r *Run) hasLocalOutcome(t *plan.Transaction) (bool, error) {
+// mayBeRepetition reports whether this shard has an outcome, a fence or a repeated claim under the idempotency key of t.
+// A claim stays in place of the outcome unless this is the home shard. If nothing has executed, the client sends the complete transaction.
+func (r *Run) mayBeRepetition(t *plan.Transaction) (bool, error) {
 	name := plan.BuildOutcomeKey(t.Opened, t.Body.IdempotencyKey)
 	stored, err := r.loadCurrentExpiring(plan.Key{Name: name, Space: plan.SpaceExpiring, Shard: uint8(r.Block.Shard), Need: plan.NeedData})
 	if err != nil || !stored.Exists {
 		return false, err
 	}
 	record, err := decodeRecord(stored.Data, stored.Position, false)
-	return err == nil && !isClaim(record), err
+	return err == nil && (!isClaim(record) || record.Position != stored.Position), err
 }
 
 // lacksStagedValues depends only on exchanged values, so all shards that execute t agree.

@@ -71,49 +71,73 @@ func (s *scenario) runUntilErased(executor ledger.NodeID, collection *ledger.Col
 	s.requireNoError(findValue(s.GetNode(executor), erasedValue))
 }
 
+// stageWithClaim returns the staged form of puts of value on both shards, and a claim that the shard without its outcome stores.
+func (c *rawClient) stageWithClaim(name string, value []byte) (staged, claim *contract.Transaction) {
+	value = bytes.Repeat(value, 20_000/len(value))
+	for ; ; name += "x" {
+		staged = c.newDraft(name, newPutOf(c.findKey(0), value), newPutOf(c.findKey(1), value)).Transactions[0].Stage()
+		homeShard, _ := staged.Locate(2)
+		claim = require.Value(contract.Parse(wire.Encode(&wire.KeyClaim{IdempotencyKey: []byte(name), Digest: staged.GetClaimDigest(), HomeShard: uint32(homeShard)})))
+		if keyShard, _ := claim.Locate(2); keyShard != homeShard {
+			return staged, claim
+		}
+	}
+}
+
 func TestErasureIsReportedOnlyAfterStagedValuesOfRetryAreGone(t *testing.T) {
 	t.Parallel()
-	ledgertest.RunFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) {
-		t.Parallel()
-		s := newScenario(t, 0, newTopologyInFormat(format, 2, "a"))
-		collection, executor := s.FindCollection("a"), firstCluster.Executor(0)
-		s.startNodes()
-		c, value := s.allowPurges(collection), bytes.Repeat(erasedValue, 1000)
-		draft := c.newDraft("admission", newPutOf(c.findKey(0), value), newPutOf(c.findKey(1), value))
-		staged := draft.Transactions[0].Stage()
-		applyStaged := func() uint64 { return c.applyEach(collection, append(staged.BuildStagedValues(2), staged)...) }
-		firstPosition := applyStaged()
-		purgePosition := c.applyOperations(collection, "purge", contract.NewPurge(c.findKey(0)), contract.NewPurge(c.findKey(1)))
-		// The next block starts a step of the horizon.
-		s.runFor(3 * time.Second)
-		s.passCheckpoints(collection, 1)
-		s.requireTrue(applyStaged() == firstPosition, "the retry did not get the first receipt")
-		retryPosition := s.getTip(collection).GetLastPosition()
-
-		// A restart must not forget the copy.
-		s.runUntilErased(executor, collection, purgePosition, func() {
-			if s.passCheckpoints(collection, 1); s.Random.IntN(4) == 0 {
-				s.GetNode(executor).Crash(sim.KillProcess)
-				s.GetNode(executor).Restart()
-			}
+	for name, claimCount := range map[string]int{"no claim": 0, "one claim": 1, "repeated claim": 2} {
+		t.Run(name, func(t *testing.T) {
+			ledgertest.RunFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) { retryStagedValues(t, format, claimCount) })
 		})
-		if isDelayed := s.getStatus(executor, collection).ErasedPosition >= retryPosition; isDelayed != (format == ledger.Format3) {
-			t.Errorf("the erasure waited for the retry: %t", isDelayed)
+	}
+}
+
+func retryStagedValues(t *testing.T, format ledger.Format, claimCount int) {
+	t.Parallel()
+	s := newScenario(t, 0, newTopologyInFormat(format, 2, "a"))
+	collection := s.FindCollection("a")
+	s.startNodes()
+	c := s.allowPurges(collection)
+	staged, claim := c.stageWithClaim("admission", erasedValue)
+	keyShard, _ := claim.Locate(2)
+	executor := ledger.ClusterID{Company: 1, Shard: keyShard}.Executor(0)
+	applyStaged := func(hasClaim bool) uint64 {
+		if hasClaim {
+			c.applyEach(collection, claim)
+		}
+		return c.applyEach(collection, append(staged.BuildStagedValues(2), staged)...)
+	}
+	firstPosition := applyStaged(claimCount > 0)
+	purgePosition := c.applyOperations(collection, "purge", contract.NewPurge(c.findKey(0)), contract.NewPurge(c.findKey(1)))
+	// The next block starts a step of the horizon.
+	s.runFor(3 * time.Second)
+	s.passCheckpoints(collection, 1)
+	s.requireTrue(applyStaged(claimCount > 1) == firstPosition, "the retry did not get the first receipt")
+	retryPosition := s.getTip(collection).GetLastPosition()
+
+	// A restart must not forget the copy.
+	s.runUntilErased(executor, collection, purgePosition, func() {
+		if s.passCheckpoints(collection, 1); s.Random.IntN(4) == 0 {
+			s.GetNode(executor).Crash(sim.KillProcess)
+			s.GetNode(executor).Restart()
 		}
 	})
+	if isDelayed := s.getStatus(executor, collection).ErasedPosition >= retryPosition; isDelayed != (format == ledger.Format3 || claimCount == 1) {
+		t.Errorf("the erasure waited for the retry: %t", isDelayed)
+	}
 }
 
 func TestStagedValuesInFlightWithdrawNoErasureReport(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t, 0, newTopologyInFormat(ledger.Format3, 2, "a"))
-	collection, executor := s.FindCollection("a"), firstCluster.Executor(0)
+	collection := s.FindCollection("a")
 	s.startNodes()
 	c := s.allowPurges(collection)
-	stageValue := func(idempotencyKey string, value []byte) *contract.Transaction {
-		value = bytes.Repeat(value, 20_000/len(value))
-		return c.newDraft(idempotencyKey, newPutOf(c.findKey(0), value), newPutOf(c.findKey(1), value)).Transactions[0].Stage()
-	}
-	purged, later := stageValue("purged", erasedValue), stageValue("later", []byte("other"))
+	purged, _ := c.stageWithClaim("purged", erasedValue)
+	later, claim := c.stageWithClaim("later", []byte("other"))
+	keyShard, _ := claim.Locate(2)
+	executor := ledger.ClusterID{Company: 1, Shard: keyShard}.Executor(0)
 	c.applyEach(collection, append(purged.BuildStagedValues(2), purged)...)
 	purgePosition := c.applyOperations(collection, "purge", contract.NewPurge(c.findKey(0)), contract.NewPurge(c.findKey(1)))
 	s.runUntilErased(executor, collection, purgePosition, func() { s.passCheckpoints(collection, 1) })
@@ -122,6 +146,7 @@ func TestStagedValuesInFlightWithdrawNoErasureReport(t *testing.T) {
 		position := s.getStatus(executor, collection).ErasedPosition
 		s.requireTrue(position >= purgePosition == expected, "after %s, the erased position is %d", step, position)
 	}
+	c.applyEach(collection, claim)
 	c.applyEach(collection, later.BuildStagedValues(2)...)
 	requireReport(true, "staging")
 	c.applyEach(collection, later)
