@@ -56,5 +56,5 @@ func (d *Directory) setMember(member *provision.Member, spec provision.Spec, get
 	for _, collection := range member.Directory.Collections {
 		d.state.Collections[collection.Name] = &collectionState{IsAccepted: true, Agreement: provision.Agreement{Descriptor: member.GetAgreement(collection.ID).Descriptor}}
 	}
-	return d.signManifest()
+	return errors.Join(d.signManifest(), d.signFormatStatement(member.GetApprovedFormat()))
 }

@@ -117,11 +117,16 @@ func (s *formatStatement) frame() []byte {
 	return ledger.FrameMessage("approved-format", binary.BigEndian.AppendUint32(nil, uint32(s.Approved)))
 }
 
-func (d *Directory) signFormatStatement() (err error) {
-	statement := &formatStatement{}
-	if statement.Approved, err = d.getOfferedFormat(); err != nil {
-		return err
+// refreshFormatStatement keeps the last statement while the directory lacks a partner's manifest, and so cannot read its collections.
+func (d *Directory) refreshFormatStatement() (err error) {
+	if format, joinErr := d.getOfferedFormat(); joinErr == nil {
+		err = d.signFormatStatement(format)
 	}
+	return err
+}
+
+func (d *Directory) signFormatStatement(format ledger.Format) (err error) {
+	statement := &formatStatement{Approved: format}
 	statement.Signature, err = d.signAsAuthority(statement.frame())
 	d.state.Manifest.Format = statement
 	return err

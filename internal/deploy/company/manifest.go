@@ -87,7 +87,7 @@ func (d *Directory) signManifest() (err error) {
 // PublishManifest writes the company's current manifest to outputDirectory.
 // It saves the state first, so that no published key lacks its secret.
 func (d *Directory) PublishManifest(outputDirectory string) error {
-	if err := errors.Join(d.signManifest(), d.signFormatStatement(), os.MkdirAll(outputDirectory, 0o755)); err != nil {
+	if err := errors.Join(d.signManifest(), d.refreshFormatStatement(), os.MkdirAll(outputDirectory, 0o755)); err != nil {
 		return err
 	}
 	if err := d.saveState(); err != nil {
