@@ -158,6 +158,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [Mutation tests and fuzzing](mutation-tests.md)
 - [The process tests on 2 cores](test-suite.md)
 - [Review of changed tests](test-changes.md)
+- [Review of the tests that changed after v0.3.0](test-changes-format-4.md)
 - [The executions that the second data path must survive](data-path-executions.md)
 - [Review of configuration changes](change-review.md)
 - [Review of the keys, the firewall and the SDK](key-review.md)
@@ -189,3 +190,15 @@ The grouping is model-labelled. The [known issues](../README.md#known-issues) li
 | [contract-rules](bugs/contract-rules) | Approval, versions or the interpreter differed from what members had reviewed |
 | [library-assumptions](bugs/library-assumptions) | The code assumed something false about a library or the kernel |
 | [example-model](bugs/example-model) | The vaccine example's model of stock and events was incomplete |
+| [store-layout](bugs/store-layout) | A result depended on when an executor merged, or installed a snapshot or base |
+| [absent-records](bugs/absent-records) | A missing record or a bad input counted as disk damage, or stopped a node |
+| [irreplaceable-base](bugs/irreplaceable-base) | A repair treated the only copy of old records as replaceable |
+| [membership-source](bugs/membership-source) | Membership was read from the directory instead of the log |
+| [stale-copies](bugs/stale-copies) | A closed or stale copy of a collection spoke for it, or could not |
+| [unchecked-restore](bugs/unchecked-restore) | A restore relied on what its plan had not checked |
+| [inferred-erasure](bugs/inferred-erasure) | Erasure was inferred from counters about one kind of file |
+| [remaining-copies](bugs/remaining-copies) | A purge did not reach another copy of the value |
+| [withdrawn-access](bugs/withdrawn-access) | The gateway served a token or key outside its validity |
+| [misread-evidence](bugs/misread-evidence) | A client or the gateway drew a wrong conclusion from an answer, or from its cache |
+| [stalled-reads](bugs/stalled-reads) | A read of a dependency waited for a moving target, or held up other transactions |
+| [overload](bugs/overload) | Overload ended a service instead of slowing it |

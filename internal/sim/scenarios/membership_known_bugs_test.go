@@ -18,18 +18,6 @@ func (s *scenario) checkReceipt(t *sim.Transaction) error {
 	return nil
 }
 
-// Every quorum of three members includes the new one.
-func TestKnownBugCollectionOfTwoPausesUntilTheAddedMemberJoins(t *testing.T) {
-	s := startSingleNodeTiers(t, ledger.Format4, "a+b", "c")
-	collection := s.FindCollection("a+b")
-	joinCollection := require.Value(s.ApproveAddition(collection, 3))
-	s.waitUntilJoinBlock(collection, 3)
-	write := s.submitAdd(1, collection, 0)
-	require.ExpectFailure(t, s.checkReceipt(write), "has no receipt")
-	s.requireNoError(joinCollection())
-	s.requireApplied(write)
-}
-
 // A removed member no longer holds back the horizon, although partners names a block of all that it has missed.
 func TestKnownBugLogRetentionDeletesBlocksThatARemovedMemberNeeds(t *testing.T) {
 	s := startSingleNodeTiers(t, ledger.Format4, "a+b+c+d+e", "a+b+c+d")

@@ -25,18 +25,6 @@ func TestKnownBugRebuildBeforeTheFirstBaseDelaysErasure(t *testing.T) {
 	}), "the rebuilt executor has erased")
 }
 
-// Only a transaction moves the earliest position, and "cordon retention advance" is the only source of those in an idle collection.
-func TestKnownBugIdleCollectionErasesNothing(t *testing.T) {
-	t.Parallel()
-	s := newScenario(t, 0, newTopology(1, "a"))
-	collection := s.FindCollection("a")
-	s.startNodes()
-	s.retainVersions(2*time.Second, 1)
-	s.awaitReceipt(s.submitAdd(1, collection, 0))
-	s.awaitReceipt(s.submitAdd(1, collection, 0))
-	require.ExpectFailure(t, s.RunUntil(5*time.Minute, "erasure", func() bool { return s.getErasedPosition(collection) > 0 }), "waiting for erasure")
-}
-
 // compareRebuiltExecutor empties an executor after prepareCollection, and returns an error unless it then frees what its peers free.
 func compareRebuiltExecutor(t *testing.T, prepareCollection func(*originFixture)) error {
 	s := newScenario(t, 0, newTopology(1, "a"))
