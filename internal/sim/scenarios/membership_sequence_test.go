@@ -37,6 +37,8 @@ type membershipSequence struct {
 }
 
 func newMembershipSequence(s *scenario) *membershipSequence {
+	// scenario.delivered has one chain for each collection, and would mix the copies that removed members continue.
+	s.SendObservers = nil
 	q := &membershipSequence{
 		scenario: s, members: map[ledger.CollectionID][]ledger.CompanyID{}, founders: map[ledger.CollectionID][]ledger.CompanyID{},
 		seatOwners: map[ledger.CollectionID][]ledger.CompanyID{}, unclosed: map[ledger.CompanyID][]ledger.CollectionID{},
