@@ -66,13 +66,13 @@ func TestAddedMemberThatJoinsLateExecutesEveryRead(t *testing.T) {
 		all, orders := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c")
 		s.retainVersionsOf(all)
 		joinCollection := require.Value(s.ApproveAddition(orders, 4))
-		s.waitUntilJoinBlock(orders, 4)
+		s.waitUntilJoinBlock(orders)
 		s.checkLateStart(all, orders, 4, func() { s.requireNoError(joinCollection()) })
 	})
 }
 
-func (s *scenario) waitUntilJoinBlock(collection *ledger.Collection, company ledger.CompanyID) {
-	s.runUntil("the join block", func() bool { return s.getCommittedTip(collection).HasMember(company) })
+func (s *scenario) waitUntilJoinBlock(collection *ledger.Collection) {
+	s.runUntil("the join block", func() bool { return s.getCommittedTip(collection).GetLastAddedMember() != nil })
 }
 
 func TestFounderThatUpdatesLateExecutesEveryRead(t *testing.T) {
@@ -123,7 +123,7 @@ func TestHoldNeedsMoreThanOneOrderersWord(t *testing.T) {
 	s.retainVersionsOf(all)
 	sendRequests(true)
 	require.Value(s.ApproveAddition(orders, 4))
-	s.waitUntilJoinBlock(orders, 4)
+	s.waitUntilJoinBlock(orders)
 	s.commitBlocks(orders, 1)
 	s.runUntil("the hold", func() bool { return s.getCommittedTip(all).HoldsVersions() })
 	sendRequests(false)
@@ -169,7 +169,7 @@ func TestHoldStartsAndEndsWithSeveralShards(t *testing.T) {
 	s.retainVersionsOf(all)
 	s.joinCollection(all, 5)
 	joinCollection := require.Value(s.ApproveAddition(orders, 4))
-	s.waitUntilJoinBlock(orders, 4)
+	s.waitUntilJoinBlock(orders)
 	s.commitBlocks(orders, 1)
 	s.runUntil("the hold", func() bool { return s.getCommittedTip(all).HoldsVersions() })
 	s.requireNoError(joinCollection())
@@ -195,7 +195,7 @@ func TestRetentionThatFollowsAReadIsHeldForALateMember(t *testing.T) {
 func (s *scenario) checkReadBeforeRetention() error {
 	all, orders := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c")
 	joinCollection := require.Value(s.ApproveAddition(orders, 4))
-	s.waitUntilJoinBlock(orders, 4)
+	s.waitUntilJoinBlock(orders)
 	s.commitBlocks(all, 1)
 	s.requireApplied(s.submitCopy(1, orders, all))
 	s.retainVersionsOf(all)
@@ -211,7 +211,7 @@ func TestMemberThatIsOmittedBeforeItStartsGetsNoBlock(t *testing.T) {
 	all, orders := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c")
 	s.retainVersionsOf(all)
 	joinCollection := require.Value(s.ApproveAddition(orders, 4))
-	s.waitUntilJoinBlock(orders, 4)
+	s.waitUntilJoinBlock(orders)
 	joinHeight := s.getCommittedTip(orders).Height
 	s.commitBlocks(all, 1)
 	s.requireApplied(s.submitCopy(1, orders, all))
