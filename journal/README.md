@@ -139,6 +139,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 ## Measurements
 
 - [The release runs](release-runs.md)
+- [What the fixes after v0.3.0 cost without faults](format-4-cost.md)
 - [Runs of earlier commits](earlier-runs.md)
 - [The first version](first-version.md)
 - [Every run of v0.1.0](v0.1.0-runs.md)
@@ -165,6 +166,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [Review of the changes to ordering](ordering-review.md)
 - [Review of the format-2 redesign](redesign-review.md)
 - [Review of snapshots, expiry, the read path and the executor's pipeline](store-review.md)
+- [Suspicions that no test has decided](open-suspicions.md)
 - [Contradictions in the manual of v0.1.0](manual-contradictions.md)
 
 ## Bugs, by cause
