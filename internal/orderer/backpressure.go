@@ -1,11 +1,13 @@
 package orderer
 
 import (
+	"errors"
 	"time"
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer/admission"
+	"pinegate.example/cordon/internal/orderer/budget"
 	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -48,6 +50,9 @@ func (l *collectionLog) noteAnswered(height uint64) {
 func (l *collectionLog) handleBudgetRequest(from ledger.NodeID, request *wire.BudgetRequest) error {
 	l.updateSlowdownRule()
 	err := l.budgetShare.Work.HandleRequest(from, request)
+	if errors.Is(err, budget.ErrStepOfLaterFormat) {
+		return nil // The sender renews its request.
+	}
 	if l.voter != nil {
 		l.voter.replica.Advance() // The delay of a vote may have become shorter.
 	}

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -22,6 +23,9 @@ const (
 	// A batch may wait for the votes of the current block and of its own. The third delay covers the decay of peakWork.
 	delaysPerCommit = 3
 )
+
+// ErrStepOfLaterFormat refuses a step that needs HasByteSlowdowns. Its sender may be honest, and have committed the change of format first.
+var ErrStepOfLaterFormat = errors.New("budget request has a step of a later format")
 
 // computeVoteDelay returns how long the vote for a block waits under a work request of step s. byteWork is a part of its work.
 func (s step) computeVoteDelay(work, byteWork time.Duration) time.Duration {
@@ -103,8 +107,11 @@ func (w *WorkThrottle) sendRequest(recipients ...ledger.NodeID) {
 
 // HandleRequest takes the request of a member's orderer.
 func (w *WorkThrottle) HandleRequest(from ledger.NodeID, request *wire.BudgetRequest) error {
+	if step(request.GetStep()) > maxByteSlowdownStep {
+		return fmt.Errorf("budget request has step %d, which exceeds %d", request.GetStep(), maxByteSlowdownStep)
+	}
 	if step(request.GetStep()) > w.getMaxStep() {
-		return fmt.Errorf("budget request has step %d, which exceeds %d", request.GetStep(), w.getMaxStep())
+		return ErrStepOfLaterFormat
 	}
 	w.requests.addRequest(from, step(request.GetStep()), w.budget.env.Now())
 	return nil

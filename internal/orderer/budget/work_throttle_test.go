@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -122,6 +123,16 @@ func TestVoterObeysSlowdownAbove32OnlyWithByteSlowdowns(t *testing.T) {
 		}
 		if delay := w.NoteProposal(work, work); delay != expectedDelay {
 			t.Errorf("with HasByteSlowdowns %t, the vote delay is %v, expected %v", hasByteSlowdowns, delay, expectedDelay)
+		}
+	}
+}
+
+func TestOnlyStepThatNoFormatAllowsShowsMisbehavior(t *testing.T) {
+	b, _ := newTestBudget()
+	for requested := maxSlowdownStep + 1; requested <= maxByteSlowdownStep+1; requested++ {
+		err := b.NewShare(1).Work.HandleRequest(partnerCluster.Orderer(0), &wire.BudgetRequest{Step: uint32(requested)})
+		if errors.Is(err, ErrStepOfLaterFormat) != (requested <= maxByteSlowdownStep) {
+			t.Errorf("a request of step %d has the error %v", requested, err)
 		}
 	}
 }

@@ -10,7 +10,8 @@
 to the work of bytes, so a faulty member gains little power over small transactions. Format 3 gets the earlier start, but keeps the limit of 32, which orderers of v0.3.0 enforce.
 
 **Failed attempts.** Ending the slowdown with the backlog let the waiting batches in at once, and the lag passed 15 s again. Lowering it every 2 s did too, since full blocks give feedback more slowly.
-Voters at first obeyed the higher requests in every format, which a model-written review found.
+Voters at first obeyed the higher requests in every format, which a model-written review found. They then reported those as misbehavior before format 4, and so accused an honest peer that had
+committed the change of format first; seeds 60 and 99 of `TestFixedSeeds` showed that. They now drop such a request, which its sender renews.
 The simulated lag now stays below 10 s.
 
 **Cost.** After an overload, blocks stay slower for up to 16 s. A faulty member can limit a shared collection to about 320 KiB per second and shard, instead of 5 MiB.
