@@ -13,3 +13,6 @@
 **Cost.** None without a lag.
 
 **Tests.** `TestLaggingExecutorIsNotReady`. `TestKnownBugLaggingExecutorDelaysReceiptsAfterPeerCrash` shows the wait.
+
+**At a70243dc,** receipts did not resume within 240 s in both of two runs on real processes, one of them on an idle machine. The slow executor reported not ready, and its log shows
+two abandoned snapshots in the first run. No run has shown whether its transfer ends, or how long v0.3.0 takes under the same conditions.

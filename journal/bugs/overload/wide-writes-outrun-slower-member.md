@@ -17,3 +17,6 @@ The simulated lag now stays below 10 s.
 **Cost.** After an overload, blocks stay slower for up to 16 s. A faulty member can limit a shared collection to about 320 KiB per second and shard, instead of 5 MiB.
 
 **Tests.** `TestWideWritesCannotOutrunSlowerExecutors` and `TestMeasuredSlowdownExceeds32OnlyWithByteSlowdowns`. `TestKnownBugWideWritesOutrunSlowerExecutorsInFormat3` shows what remains.
+
+**Still open in format 4.** On real processes, the slower member's put waited 11 s in the one run after the fix. At a70243dc it waited 64 s on a busy machine and 51 s on an idle one,
+while the simulated test passes. Whether a later commit caused that, or the first run was an exception, is unknown. 6cf66215 and a70243dc changed which requests a voter obeys, and have not been ruled out.

@@ -11,3 +11,6 @@
 **Cost.** That of the same fix.
 
 **Test.** `TestGapThatTheClockDoesNotExplainNamesOnlyOrderersWithoutWitnesses`.
+
+**The reproducer needs a port.** At a70243dc the orderers delete no block in it, so it ends without a verdict. By reading, that is because 01747af3 moves the horizon
+only to a checkpoint that is older than the retention. Only the Go tests cover this fix there.

@@ -13,3 +13,6 @@
 **Cost.** If more than f orderers delete too early, the audit no longer says so. It still prints the first block.
 
 **Test.** `TestGapThatTheClockDoesNotExplainNamesOnlyOrderersWithoutWitnesses`.
+
+**The reproducer needs a port.** At a70243dc the orderers delete no block in it, so it ends without a verdict. By reading, that is because 01747af3 moves the horizon
+only to a checkpoint that is older than the retention. Only the Go tests cover this fix there.
