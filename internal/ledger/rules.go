@@ -89,7 +89,7 @@ type Rules struct {
 	ComparesCanonicalCalls bool
 	// ChecksVersionsFirst: a call of a version that is not installed gets no refusal that its keys cause.
 	ChecksVersionsFirst bool
-	// CopiesNoErasableValues: a repetition stages no value, and an extended outcome from before the earliest position loses its result.
+	// CopiesNoErasableValues: no repetition stages a purged value, and an extended outcome from before the earliest position loses its result.
 	CopiesNoErasableValues bool
 
 	// Budgets.

@@ -19,14 +19,12 @@ import (
 )
 
 // A base erases the blocks before it, but a later block can hold a copy of their values. A reused idempotency key rewrites
-// an outcome with its result, and a repetition can stage its values again. Either needs an unexpired outcome
+// an outcome with its result, and before format 4 a repetition can stage its values again. Either needs an unexpired outcome
 // from before the base, so only the blocks until the last such expiry can have a copy.
 
 const (
 	// maxOutcomeSeconds bounds the log time from the block that writes an outcome to its expiry. The hour covers the submission's lifetime.
 	maxOutcomeSeconds = uint64((ledger.OutcomeRetention + ledger.ClaimValidity + time.Hour) / time.Second)
-	// maxClaimSeconds is likewise the time in which a repetition needs no new claim. Only then can it stage values in format 4.
-	maxClaimSeconds = uint64((ledger.ClaimValidity + time.Hour) / time.Second)
 	// copyScanStepBytes bounds the block records that one step reads.
 	copyScanStepBytes = 4 << 20
 )
@@ -37,9 +35,9 @@ type CopyScan struct {
 	loader Loader
 	base   *wire.Snapshot
 	// height is that of the last scanned block. isComplete is set once no later block can have a copy.
-	height                          uint64
-	isComplete                      bool
-	firstSeconds, lastExpirySeconds uint64
+	height            uint64
+	isComplete        bool
+	lastExpirySeconds uint64
 	// cleanPosition precedes every outcome whose result a scanned block has copied.
 	cleanPosition uint64
 
@@ -120,12 +118,12 @@ func (c *CopyScan) scanBlock(header *ledger.Header, writes []*wire.RecordWrite) 
 		if err != nil {
 			return err
 		}
-		c.hasPurge, c.firstSeconds, c.lastExpirySeconds = purgePosition > 0, nowSeconds, nowSeconds+maxOutcomeSeconds
+		c.hasPurge, c.lastExpirySeconds = purgePosition > 0, nowSeconds+maxOutcomeSeconds
 	}
 	for ; len(c.recent) > 0 && c.recent[0].expirySeconds < nowSeconds; c.recent = c.recent[1:] {
 		c.advanceStaging(c.recent[0].key, stagingSuspect)
 	}
-	mayRepeatStaging := nowSeconds <= c.lastExpirySeconds && (!header.GetRules().CopiesNoErasableValues || nowSeconds <= c.firstSeconds+maxClaimSeconds)
+	mayRepeatStaging := nowSeconds <= c.lastExpirySeconds && !header.GetRules().CopiesNoErasableValues
 	for _, write := range writes {
 		switch {
 		case records.Namespace(write.Namespace) == records.NamespaceExchange: // A load record.

@@ -30,8 +30,9 @@ func (r *Run) storeStagedValues(t *plan.Transaction) (Answer, error) {
 	return answer, nil
 }
 
-// mayBeRepetition reports whether this shard has an outcome, a fence or a repeated claim under the idempotency key of t.
-// A claim stays in place of the outcome unless this is the home shard. If nothing has executed, the client sends the complete transaction.
+// mayBeRepetition reports whether this shard has an outcome, a fence, a repeated claim, or a claim from before its last purge,
+// under the idempotency key of t. A claim stays in place of the outcome unless this is the home shard, so its
+// transaction may have executed. If nothing has executed, the client sends the complete transaction.
 func (r *Run) mayBeRepetition(t *plan.Transaction) (bool, error) {
 	name := plan.BuildOutcomeKey(t.Opened, t.Body.IdempotencyKey)
 	stored, err := r.loadCurrentExpiring(plan.Key{Name: name, Space: plan.SpaceExpiring, Shard: uint8(r.Block.Shard), Need: plan.NeedData})
@@ -39,7 +40,11 @@ func (r *Run) mayBeRepetition(t *plan.Transaction) (bool, error) {
 		return false, err
 	}
 	record, err := decodeRecord(stored.Data, stored.Position, false)
-	return err == nil && (!isClaim(record) || record.Position != stored.Position), err
+	if err != nil || !isClaim(record) || record.Position != stored.Position {
+		return err == nil, err
+	}
+	purgePosition, err := r.loader.includeWrites(r).LoadLastPurge(r.Block.Header.GetParentPosition())
+	return purgePosition > record.Position, err
 }
 
 // lacksStagedValues depends only on exchanged values, so all shards that execute t agree.

@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -123,7 +124,7 @@ func retryStagedValues(t *testing.T, format ledger.Format, claimCount int) {
 			s.GetNode(executor).Restart()
 		}
 	})
-	if isDelayed := s.getStatus(executor, collection).ErasedPosition >= retryPosition; isDelayed != (format == ledger.Format3 || claimCount == 1) {
+	if isDelayed := s.getStatus(executor, collection).ErasedPosition >= retryPosition; isDelayed != (format == ledger.Format3) {
 		t.Errorf("the erasure waited for the retry: %t", isDelayed)
 	}
 }
@@ -158,6 +159,37 @@ func TestStagedValuesInFlightWithdrawNoErasureReport(t *testing.T) {
 	draft.Cluster.Shard, _ = purged.Locate(2)
 	c.awaitNotExecuted(c.sendDraft(collection, draft), 0, wire.Reason_REASON_HISTORY_PRUNED)
 	requireReport(false, "a retry of the purged values")
+}
+
+// In format 3, staged values without their transaction may be a retry's, so the report waits for a base after the last ones.
+func TestAbandonedStagingsDelayNoErasureFromFormat4(t *testing.T) {
+	t.Parallel()
+	ledgertest.RunFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) {
+		t.Parallel()
+		s := newScenario(t, 0, newTopologyInFormat(format, 2, "a"))
+		collection, executor := s.FindCollection("a"), firstCluster.Executor(0)
+		s.startNodes()
+		c := s.allowPurges(collection)
+		c.applyOperations(collection, "put", newPutOf(c.findKey(0), erasedValue))
+		purgePosition, stagingCount := c.applyOperations(collection, "purge", contract.NewPurge(c.findKey(0))), 0
+		abandonStaging := func() {
+			stagingCount++
+			staged, claim := c.stageWithClaim(fmt.Sprint("abandoned", stagingCount), []byte("other"))
+			c.applyEach(collection, claim)
+			c.applyEach(collection, staged.BuildStagedValues(2)...)
+			s.passCheckpoints(collection, 1)
+			s.runFor(2 * time.Second)
+		}
+		if format > ledger.Format3 {
+			s.runUntilErased(executor, collection, purgePosition, abandonStaging)
+			return
+		}
+		for range 10 {
+			abandonStaging()
+		}
+		s.requireTrue(s.getStatus(executor, collection).ErasedPosition < purgePosition, "the erasure is reported before the staged values are decided")
+		s.runUntilErased(executor, collection, purgePosition, func() { s.passCheckpoints(collection, 1) })
+	})
 }
 
 func TestRepeatedReuseOfKeyDoesNotPreventErasure(t *testing.T) {

@@ -6,7 +6,7 @@
 
 **Cause.** A shard stored staged values without looking for an outcome of their idempotency key.
 
-**Fix.** In format 4 it stores none if it has that outcome, or a repeated claim. For format 3, and for a retry under its first claim, [the scan after a base](reused-key-delays-erasure.md) finds staged values whose transaction did not execute after that base.
+**Fix.** In format 4 it stores none if it has that outcome, a repeated claim, or [a claim from before its last purge](abandoned-staging-delays-report.md). For format 3, [the scan after a base](reused-key-delays-erasure.md) finds staged values whose transaction did not execute after that base.
 Their key does not name the outcome, so a shard with a purge then reports no erasure until the next base.
 
 **Failed attempt.** The first version counted staged values from their own block on. A model-run test showed that ordinary large writes then withdrew the report while they were in flight.
@@ -15,6 +15,6 @@ It also overlooked that the shard with a claim stores no outcome. That shard saw
 
 **Rejected.** Looking the outcome up in the base: a base omits the outcomes that expire within the retention.
 
-**Cost.** One more lookup per staged part. An abandoned staging, or a refused one at the shard of its claim, also delays the report. In format 4 that holds only in the 70 minutes after a base.
+**Cost.** One more lookup per staged part. In format 3, an abandoned staging, or a refused one at the shard of its claim, also delays the report.
 
 **Test.** `TestErasureIsReportedOnlyAfterStagedValuesOfRetryAreGone`, in both formats and with restarts. `TestStagedValuesInFlightWithdrawNoErasureReport`.
