@@ -40,8 +40,7 @@ func (r *Run) advanceHorizon() {
 	for len(horizon.Candidates) > 0 && nowNs-horizon.Candidates[0].LogTimeNs >= retentionNs {
 		horizon.Earliest, horizon.Candidates, isChanged = horizon.Candidates[0], horizon.Candidates[1:], true
 	}
-	count := len(horizon.Candidates)
-	isDue := count == 0 || nowNs-horizon.Candidates[count-1].LogTimeNs >= retentionNs/horizonStepsPerRetention
+	isDue := isStepDue(horizon, retentionNs, nowNs)
 	// The first retained header must be self-contained, since later vectors refer to it.
 	// Its parent must have the retention too, so that a base is higher than every other snapshot.
 	if isDue && header.VectorDelta == nil && header.Change == nil && header.GetParentPosition() > 0 {

@@ -51,41 +51,50 @@ func (r *Replica) FetchState(c CatchUp, done func(isCommitted bool)) {
 // certified missing cost of all collections. The sender's store cost also covers genesis tables and replies of format 1, but
 // is unverified. If only that cost rules the snapshot out, the peers outside askedPeers are asked too.
 func (r *Replica) probeCheckpoint(c CatchUp, askedPeers []ledger.NodeID) {
-	probe, store := &scheduleSink{spanSink: spanSink{RecordSink: c.Sink}}, r.scope.store
+	probe := &scheduleSink{spanSink: spanSink{RecordSink: c.Sink}}
 	r.fetchRecords(recordSpan{baseHeight: c.CheckpointHeight - 1, lastHeight: c.CheckpointHeight}, probe, askedPeers, func(transfer *recordTransfer) {
-		if r.crossesStep = false; probe.schedule.GetCertified().GetBase() != nil || c.LacksGenesis || r.scope.getBase() != nil {
-			r.continueFromBase(c, probe.schedule)
-			return
-		}
-		r.transferCost = &transferCost{logCost: r.estimateMissingCost(c, probe), initialLogBytes: store.MeasureLogBytes(r.scope.getID())}
-		certified := probe.schedule.GetCertified()
-		installedHeight := r.scope.getInstalledHeight()
-		isSmaller := c.Stored.Height < r.scope.collection.GetFirstHeight() || c.StoredLogCost+certified.GetCost() < certified.GetLogCost()
-		if certified.GetHeight() <= max(c.Stored.Height, installedHeight) || !isSmaller || r.hasExhaustedAttempts() {
-			r.skipSnapshot(c)
-			return
-		}
-		r.scope.awaitMissingCost(func() {
-			logCost, snapshotCost, writtenBytes := r.scope.measureMissingCost()
-			hasSpace := store.HasSpaceForSnapshot(certified, logCost+snapshotCost+records.ConvertBytesToCost(writtenBytes))
-			missingStoreCost := transfer.senderStoreCost - min(transfer.senderStoreCost, r.scope.measureStoreCost())
-			askedPeers = append(askedPeers, transfer.lastSender)
-			switch {
-			case hasSpace && store.HasSpaceForSnapshot(certified, missingStoreCost):
-				r.fetchSnapshot(c, certified, r.retryAfterAbandonment)
-			case hasSpace && len(askedPeers) < len(r.scope.peers):
-				r.probeCheckpoint(c, askedPeers)
-			default:
-				r.skipSnapshot(c)
+		r.findStepCrossing(c, probe, func() {
+			if probe.schedule.GetCertified().GetBase() != nil || c.LacksGenesis || r.scope.getBase() != nil {
+				r.continueFromBase(c, probe.schedule)
+			} else {
+				r.continueFromGenesis(c, probe, transfer, askedPeers)
 			}
 		})
+	})
+}
+
+// continueFromGenesis is the rest of probeCheckpoint for a collection without a base. transfer has filled probe.
+func (r *Replica) continueFromGenesis(c CatchUp, probe *scheduleSink, transfer *recordTransfer, askedPeers []ledger.NodeID) {
+	store := r.scope.store
+	r.transferCost = &transferCost{logCost: r.estimateMissingCost(c, probe), initialLogBytes: store.MeasureLogBytes(r.scope.getID())}
+	certified := probe.schedule.GetCertified()
+	installedHeight := r.scope.getInstalledHeight()
+	isSmaller := c.Stored.Height < r.scope.collection.GetFirstHeight() || c.StoredLogCost+certified.GetCost() < certified.GetLogCost()
+	// The history before a snapshot would follow the steps in the value log, and stay until a base has passed all of them.
+	if certified.GetHeight() <= max(c.Stored.Height, installedHeight) || !isSmaller || r.crossesStep || r.hasExhaustedAttempts() {
+		r.skipSnapshot(c)
+		return
+	}
+	r.scope.awaitMissingCost(func() {
+		logCost, snapshotCost, writtenBytes := r.scope.measureMissingCost()
+		hasSpace := store.HasSpaceForSnapshot(certified, logCost+snapshotCost+records.ConvertBytesToCost(writtenBytes))
+		missingStoreCost := transfer.senderStoreCost - min(transfer.senderStoreCost, r.scope.measureStoreCost())
+		askedPeers = append(askedPeers, transfer.lastSender)
+		switch {
+		case hasSpace && store.HasSpaceForSnapshot(certified, missingStoreCost):
+			r.fetchSnapshot(c, certified, r.retryAfterAbandonment)
+		case hasSpace && len(askedPeers) < len(r.scope.peers):
+			r.probeCheckpoint(c, askedPeers)
+		default:
+			r.skipSnapshot(c)
+		}
 	})
 }
 
 // continueFromBase fetches the certified base unless the stored blocks reach it. The peers may have nothing older.
 // It reserves no space, since the cost of the log includes the deleted blocks.
 func (r *Replica) continueFromBase(c CatchUp, schedule *wire.SnapshotSchedule) {
-	r.transferCost, r.crossesStep = &transferCost{}, crossesStep(schedule, c.Stored.Height)
+	r.transferCost = &transferCost{}
 	certified, installed := schedule.GetCertified(), r.scope.getBase()
 	switch {
 	case installed != nil && installed.Height == schedule.GetPending().GetHeight():
@@ -186,10 +195,17 @@ type scheduleSink struct {
 	spanSink
 	header   wire.Header
 	schedule *wire.SnapshotSchedule
+	// retention is nil if the collection has never had a retention of versions.
+	retention *wire.VersionRetention
 }
 
 func (s *scheduleSink) StoreRecord(encoded []byte, _ ledger.Hash) (*wire.ChainPoint, error) {
 	record, err := s.decodeRecord(encoded)
+	if err == nil && ledger.DecodeFormat(s.header.FormatVersion).GetRules().HasVersionRetention {
+		var extension wire.HeaderExtension
+		err = extension.UnmarshalVT(record.Header)
+		s.retention = extension.VersionRetention
+	}
 	return &wire.ChainPoint{Digest: record.PreviousDigest}, err
 }
 

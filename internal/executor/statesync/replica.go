@@ -61,8 +61,9 @@ type Replica struct {
 
 	// isSearching is true once the running FetchState has started an originSearch.
 	isFetching, isSearching bool
-	// crossesStep makes the running FetchState use fetchSteps.
-	crossesStep bool
+	// crossesStep makes the running FetchState use fetchSteps. No step starts through stepSearchHeight.
+	crossesStep      bool
+	stepSearchHeight uint64
 	// transferCost is nil unless a FetchState is running, and has read the record of its checkpoint.
 	transferCost *transferCost
 	// finishCatchUp ends the current FetchState. retryTimer calls it after an abandoned snapshot.

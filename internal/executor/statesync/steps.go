@@ -2,6 +2,7 @@ package statesync
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"pinegate.example/cordon/internal/executor/apply"
@@ -44,15 +45,38 @@ func (s *stepSink) StoreRecord(encoded []byte, _ ledger.Hash) (*wire.ChainPoint,
 	return &wire.ChainPoint{Digest: record.PreviousDigest}, err
 }
 
-// crossesStep reports whether a base was scheduled after the block at height, which happens once in each step.
-func crossesStep(schedule *wire.SnapshotSchedule, height uint64) bool {
-	return max(schedule.GetPending().GetBase().GetHeight(), schedule.GetCertified().GetBase().GetHeight()) > height
+// findStepCrossing sets r.crossesStep for the transfer to the checkpoint that probe has read, and then calls done.
+func (r *Replica) findStepCrossing(c CatchUp, probe *scheduleSink, done func()) {
+	// Only a base can follow the start of a retention, so no step precedes another snapshot.
+	if r.stepSearchHeight = 0; probe.schedule.GetCertified().GetBase() == nil {
+		r.stepSearchHeight = probe.schedule.GetCertified().GetHeight()
+	}
+	lacksHorizon := c.LacksGenesis || c.Stored.Height < max(r.scope.collection.GetFirstHeight(), r.scope.getInstalledHeight())
+	if r.crossesStep = probe.retention != nil; !r.crossesStep || lacksHorizon {
+		done()
+		return
+	}
+	loader, mayStart := apply.Loader{Store: r.scope.store, Collection: r.scope.collection.ID}, false
+	r.scope.runJob(func() (err error) {
+		mayStart, err = loader.MayStartHorizonStep(c.Stored.Position, probe.retention, probe.header.TimestampNs+probe.header.LogTimeOffsetNs)
+		if errors.Is(err, records.ErrHistoryMissing) {
+			mayStart, err = true, nil
+		}
+		return err
+	}, func() {
+		r.crossesStep = mayStart
+		done()
+	})
 }
 
 // fetchSteps is fetchRecords with each step in segments of its own.
 func (r *Replica) fetchSteps(span recordSpan, sink RecordSink, done func(*recordTransfer)) {
 	steps := &stepSink{scheduleSink: scheduleSink{spanSink: spanSink{RecordSink: sink}}}
-	r.fetchRecords(span, steps, nil, func(*recordTransfer) {
+	searched := span
+	if r.stepSearchHeight > span.baseHeight {
+		searched = recordSpan{baseHeight: r.stepSearchHeight, lastHeight: span.lastHeight}
+	}
+	r.fetchRecords(searched, steps, nil, func(*recordTransfer) {
 		ends := slices.DeleteFunc(steps.ends, func(end chainCursor) bool { return end.height == span.baseHeight })
 		r.fetchRemainingSteps(span, ends, sink, done)
 	})

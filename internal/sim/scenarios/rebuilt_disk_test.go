@@ -13,25 +13,30 @@ import (
 
 func TestRebuiltExecutorErasesLikeItsPeers(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, compareRebuiltExecutor(t, (*originFixture).installBase))
+	require.NoError(t, compareRebuiltExecutor(t, 0, (*originFixture).installBase))
 }
 
-// Until a base is scheduled, a transfer does not know that it crosses steps of the horizon.
-func TestKnownBugRebuildBeforeTheFirstBaseDelaysErasure(t *testing.T) {
-	t.Parallel()
-	require.ExpectFailure(t, compareRebuiltExecutor(t, func(f *originFixture) {
-		end := f.Network.GetElapsed() + 12*time.Second
-		f.writeUntil("three steps", func() bool { return f.Network.GetElapsed() > end })
-	}), "the rebuilt executor has erased")
+func TestExecutorThatIsRebuiltBeforeTheFirstBaseErasesLikeItsPeers(t *testing.T) {
+	for name, checkpointCount := range map[string]int{"no snapshot": 0, "earlier snapshot": 12} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, compareRebuiltExecutor(t, checkpointCount, func(f *originFixture) {
+				end := f.Network.GetElapsed() + 12*time.Second
+				f.writeUntil("three steps", func() bool { return f.Network.GetElapsed() > end })
+			}))
+		})
+	}
 }
 
 // compareRebuiltExecutor empties an executor after prepareCollection, and returns an error unless it then frees what its peers free.
-func compareRebuiltExecutor(t *testing.T, prepareCollection func(*originFixture)) error {
+// checkpointCount checkpoints precede the retention.
+func compareRebuiltExecutor(t *testing.T, checkpointCount int, prepareCollection func(*originFixture)) error {
 	s := newScenario(t, 0, newTopology(1, "a"))
 	f := &originFixture{scenario: s, collection: s.FindCollection("a")}
 	f.executors = s.ListNodes(func(n *sim.Node) bool { return n.ID.Role() == ledger.RoleExecutor })
 	rebuilt, peer := f.executors[0], f.executors[1]
 	s.startNodes()
+	s.passCheckpoints(f.collection, checkpointCount)
 	s.retainVersions(16*time.Second, 1)
 	prepareCollection(f)
 	s.requireTrue(rebuilt.EraseDisk(), "%s exceeds the fault bound", rebuilt.ID)
