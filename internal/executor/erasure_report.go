@@ -40,7 +40,7 @@ func (p *pipeline) getErasedPosition() uint64 {
 // listErasureBlockers names a copy that has outlasted a whole base.
 func (p *pipeline) listErasureBlockers() []string {
 	if r := &p.erasure; r.hasCaughtUp && r.cleanPosition < r.previousBasePosition && !p.progress.format.GetRules().CopiesNoErasableValues {
-		return []string{"repeated or abandoned transactions of format 3"}
+		return []string{"repeated or abandoned transactions of format 3; see docs/upgrade.md"}
 	}
 	return nil
 }

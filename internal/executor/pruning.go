@@ -45,6 +45,8 @@ type pruningRound struct {
 	hasPassed     bool
 	// isDeferred is the last result of export.IsBaseDeferred. A later base then replaces the target.
 	isDeferred bool
+	// isReadByRemoved is the last result of canRemovedMembersRead.
+	isReadByRemoved bool
 
 	installer      *records.BaseInstaller
 	failedRevision uint64
@@ -70,7 +72,7 @@ func (p *pipeline) advancePruning() {
 			}
 			return
 		}
-		s.readerIndex, s.checkedHeight, s.hasPassed = s.readerIndex+1, 0, false
+		s.readerIndex, s.checkedHeight, s.hasPassed, s.isReadByRemoved = s.readerIndex+1, 0, false, false
 		s.pollTimer.Stop()
 	}
 	if !p.transfers.AwaitRevisionAfter(s.failedRevision) {
@@ -90,7 +92,7 @@ func (p *pipeline) checkReader(reader *pipeline) bool {
 		return len(shards) == 0
 	}
 	if height := reader.storedCheckpointHeight; height > s.checkedHeight && (reader != p || height >= s.certifiedHeight) {
-		target, lastHeight, hasPassed, isDeferred := s.target, p.progress.height, false, false
+		target, lastHeight, hasPassed, isDeferred, isReadByRemoved := s.target, p.progress.height, false, false, false
 		s.hasJob, s.checkedHeight = true, height
 		p.runRepeatableJob(func() error {
 			header, err := reader.worker.loadHeaderWithVector(height)
@@ -101,10 +103,11 @@ func (p *pipeline) checkReader(reader *pipeline) bool {
 			if w := p.worker; err == nil && reader == p {
 				isDeferred, err = export.IsBaseDeferred(w.store, w.directory, w.collection, last.ParsedHeader, target)
 			}
+			isReadByRemoved = err == nil && reader != p && p.worker.canRemovedMembersRead(header, last.ParsedHeader)
 			hasPassed = err == nil && !isDeferred && p.worker.hasPassedBase(header, last.ParsedHeader, target)
 			return err
 		}, func(uint64) {
-			s.hasJob, s.hasPassed, s.isDeferred = false, hasPassed, isDeferred
+			s.hasJob, s.hasPassed, s.isDeferred, s.isReadByRemoved = false, hasPassed, isDeferred, isReadByRemoved
 			p.advance()
 		})
 	}
@@ -128,13 +131,20 @@ const minOmittingQuorum = 3
 // mayBeReadAfter reports whether a descendant of a dependent's header can read this collection at a position that is not recent.
 // Only the voters that know of a removal or a closure refuse a read, and only this company's are known not to lag.
 func (w *worker) mayBeReadAfter(header, last *ledger.Header) bool {
-	members, unawareCount := header.ListOrderingMembers(w.cluster.Company), 0
+	members := header.ListOrderingMembers(w.cluster.Company)
 	if !slices.Contains(header.Dependencies, w.collection.ID) {
 		dependent := w.directory.FindCollection(ledger.CollectionID(header.Collection))
 		willAdopt := dependent.IsFoundingSubsetOf(w.collection) || header.GetRules().AdoptsAfterRemoval && w.collection.IsLargerThan(members)
 		return len(members) > minOmittingQuorum && last.IsSharedBy(members) && willAdopt
 	}
-	for _, company := range members {
+	return last.IsSharedBy(members) || w.canRemovedMembersRead(header, last)
+}
+
+// canRemovedMembersRead reports whether the members that this collection has omitted can commit a read of it in the dependent
+// of header. They are not told, and a later removal from the dependent can make any three of them its quorum.
+func (w *worker) canRemovedMembersRead(header, last *ledger.Header) bool {
+	unawareCount := 0
+	for _, company := range header.ListOrderingMembers(w.cluster.Company) {
 		isOmitted := func(change *ledger.MembershipChange) bool {
 			return w.collection.HasMember(company) && change.Omits(w.collection, company)
 		}
@@ -142,8 +152,7 @@ func (w *worker) mayBeReadAfter(header, last *ledger.Header) bool {
 			unawareCount++
 		}
 	}
-	// The omitted members are not told. A later removal from the dependent can make any three of them its quorum.
-	return last.IsSharedBy(members) || unawareCount >= minOmittingQuorum
+	return unawareCount >= minOmittingQuorum && slices.Contains(header.Dependencies, w.collection.ID)
 }
 
 func (w *worker) getBase() *wire.Snapshot { return w.store.GetBase(uint64(w.collection.ID)) }
@@ -285,6 +294,9 @@ func (p *pipeline) listPruningBlockers() (names []string) {
 		return nil
 	}
 	reader := s.readers[s.readerIndex]
+	if !s.hasPassed && s.isReadByRemoved {
+		return []string{"the removed members that can read them in " + reader.worker.collection.Name + "; remove them from that collection too, or close it"}
+	}
 	if !s.hasPassed {
 		return []string{"a checkpoint of " + reader.worker.collection.Name}
 	}

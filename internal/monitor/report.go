@@ -191,7 +191,7 @@ func (b *reportBuilder) addObservation(o observation, now time.Time) {
 		for _, blocker := range last.RetentionBlockers {
 			detail := "old blocks are kept for " + blocker + ", which is behind, unreachable or has a longer retention"
 			if o.Node.Role() == ledger.RoleExecutor {
-				detail = "old versions are kept for " + blocker + `; run "cordon retention advance" while every shard is up`
+				detail = "old versions are kept for " + blocker
 			}
 			b.addProblem(KindRetention, last.Name, detail, name)
 		}
