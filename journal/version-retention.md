@@ -16,7 +16,7 @@ An executor kept every version and the genesis. Its disk and its rebuild time gr
 | | **None** (chosen) | An emptied executor signs only once it has all retained blocks |
 | Dependents | Delete after a delay | An executor cannot tell an idle dependent from one whose blocks have not arrived. A late read would stop that collection for good |
 | | Leaders advance idle dependents' vectors | A block that reads nothing would wait for another collection again |
-| | **Wait for evidence in each dependent's log** (chosen) | It needs `cordon retention advance` where a dependent does not read by itself |
+| | **Wait for evidence in each dependent's log** (chosen) | Where a dependent does not read by itself, [the orderers submit a read](bugs/coupled-progress/idle-collection-blocks-retention.md) |
 
 ## Safety
 

@@ -80,7 +80,8 @@ func newRetentionCommand() *cobra.Command {
 		Use:   "advance",
 		Short: "Let executors delete the versions that a retention has passed",
 		Long: "Read every dependency from each of the company's collections, and cause a checkpoint there.\n" +
-			"Executors keep a collection's old versions until all of its dependents have done that. Run it at least hourly.",
+			"Executors keep a collection's old versions until all of its dependents have done that. The orderers do the same\n" +
+			"by themselves, about hourly, so this command only shortens a wait.",
 		Example: "  cordon retention advance --as maker",
 		Args:    cobra.NoArgs,
 	}
@@ -88,5 +89,5 @@ func newRetentionCommand() *cobra.Command {
 	advance.RunE = func(command *cobra.Command, _ []string) error {
 		return clientcli.AdvanceRetention(command.Context(), command.OutOrStdout(), *options)
 	}
-	return newGroupCommand("retention", "Keep the deletion of old versions going", advance)
+	return newGroupCommand("retention", "Hasten the deletion of old versions", advance)
 }

@@ -423,7 +423,7 @@ func (p *pipeline) describeWait() string {
 	case !p.readiness.GetHolders().IsConfirmed():
 		return "the cluster's other executors to confirm that they hold its checkpoint"
 	case p.lacksNeededHistory(), p.precedesBase():
-		return "every shard and dependent to pass the earliest position; run \"cordon retention advance\""
+		return "every shard and dependent to pass the earliest position, which \"cordon retention advance\" hastens"
 	}
 	if p.isLagging() {
 		return fmt.Sprintf("its execution to reach block %d, which the cluster's other executors have passed", p.inbox.checkpoint.Height)

@@ -193,6 +193,15 @@ type Timer interface {
 	IsRunning() bool
 }
 
+// NewPeriodicTimer is Env.NewTimer for a timer that also runs in an idle node. A simulation is quiescent in spite of it.
+func NewPeriodicTimer(env Env, fire func()) Timer {
+	timer := env.NewTimer(fire)
+	if simulated, isSimulated := timer.(interface{ MarkPeriodic() }); isSimulated {
+		simulated.MarkPeriodic()
+	}
+	return timer
+}
+
 // StartTimer schedules timer unless it is running.
 func StartTimer(timer Timer, delay time.Duration) {
 	if !timer.IsRunning() {

@@ -57,6 +57,8 @@ type collectionLog struct {
 	hold     *versionHold
 	started  startedMembers
 	backfill *rejoin.Backfill
+	// retentionProber keeps the retentions of versions advancing while no client does.
+	retentionProber *retentionProber
 	// startWait exempts a collection that has never started from readiness.
 	startWait *startWait
 	// repair fetches the damaged blocks again.
@@ -113,7 +115,7 @@ func newCollectionLog(o *Orderer, collection *ledger.Collection) (*collectionLog
 	log.firewall, log.standby = newFirewall(log), &standby{log: log}
 	log.catchUp, log.offer, log.recoveryOffer = newCatchUp(log), newApprovalOffer(log), newRecoveryOffer(log)
 	log.followerRecovery, log.horizon = newFollowerRecovery(log), newHorizonTracker(log)
-	log.hold = newVersionHold(log)
+	log.hold, log.retentionProber = newVersionHold(log), newRetentionProber(log)
 	if err := errors.Join(log.catchUp.loadCheckpointRecovery(), log.loadStartedMembers()); err != nil {
 		return nil, err
 	}
@@ -181,6 +183,7 @@ func (l *collectionLog) start() {
 	l.startWait.scheduleCheck()
 	l.horizon.scheduleAdvance()
 	l.hold.scheduleUpdate()
+	l.scheduleRetentionProbes()
 }
 
 func (l *collectionLog) send(message *wire.Message, to ...ledger.NodeID) {
@@ -333,6 +336,7 @@ func (l *collectionLog) deliver(header *ledger.Header, attestations []*wire.Sign
 	l.history.markDelivered(header, attestations)
 	l.firewall.extendWindow()
 	l.horizon.scheduleTick()
+	l.scheduleRetentionProbes()
 	batches := l.history.loadBatches(header.Height, l.self.Cluster().Shard)
 	l.intake.NoteDelivered(header, batches)
 	l.mempool.NoteDelivered(header, batches)

@@ -3,7 +3,6 @@ package submission
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"time"
 
@@ -25,19 +24,10 @@ type PublicKey struct {
 
 // SealKeyProbe returns a submission without content, to which cluster replies with a key notice.
 func SealKeyProbe(random io.Reader, suite crypto.Suite, collection *ledger.Collection, cluster ledger.ClusterID, expiry time.Time) (*Sealed, error) {
-	// The random key keeps an orderer from passing off the notice for an earlier probe.
-	seed, publicKey, err := crypto.GenerateSigningKey(random)
+	encoded, err := ledger.KeyProbe{Collection: collection.ID, Cluster: cluster, Expiry: expiry}.Sign(random, suite)
 	if err != nil {
-		return nil, fmt.Errorf("generate the key of a key probe: %w", err)
+		return nil, err
 	}
-	signer, err := suite.NewSigner(seed)
-	if err != nil {
-		return nil, fmt.Errorf("create the signer of a key probe: %w", err)
-	}
-	encoded := ledger.SignSubmission(signer, &wire.Submission{Envelope: wire.Encode(&wire.Envelope{
-		Collection: uint64(collection.ID), Company: uint32(cluster.Company), Shard: uint32(cluster.Shard),
-		TransactionCount: 1, Expiry: expiry.Unix(), KeyEpoch: ledger.ProbeKeyEpoch, SigningKey: publicKey,
-	})})
 	return &Sealed{
 		Encoded: encoded, ID: ledger.ComputeSubmissionID(encoded), Cluster: cluster,
 		session: &Session{Key: PublicKey{Epoch: ledger.ProbeKeyEpoch}, collection: collection}, transactions: make([]*contract.Transaction, 1),

@@ -229,7 +229,7 @@ var mutations = []mutation{
 	{"Key epoch: the checkpoint's MAC", "internal/executor/keys.go", "k[keyEpoch].ComputeMAC(stateMACLabel", "k[0*keyEpoch].ComputeMAC(stateMACLabel"},
 	{"Key epoch: the block's key decrypts", "internal/executor/keys.go", "k[header.KeyEpoch].opener", "k[0*header.KeyEpoch].opener"},
 	disable("Key notice: for this submission", "internal/submission/key_epoch.go", "!bytes.Equal(reply.Commitment, s.ID[:])"),
-	{"Key probe: nonce", "internal/submission/key_epoch.go", "GenerateSigningKey(random)", "GenerateSigningKey(bytes.NewReader(make([]byte, 32)))"},
+	{"Key probe: nonce", "internal/submission/key_epoch.go", ".Sign(random, suite)", ".Sign(bytes.NewReader(make([]byte, 32)), suite)"},
 	{"Key lease: ends", "client/key.go", ", key.lease)", ", key.lease+1<<62)"},
 	{"Key lease: no return to a retired key", "client/key.go", "key.Epoch > current.Epoch", "key.Epoch != current.Epoch"},
 	disable("Key rotation: one key per epoch", "internal/deploy/provision/key_rotation.go", "secret.KeyEpoch <= lastEpoch"),

@@ -108,10 +108,14 @@ func (e *hostEnv) Fail(cause error) {
 }
 
 type timer struct {
-	env       *hostEnv
-	fire      func()
-	scheduled *event
+	env        *hostEnv
+	fire       func()
+	scheduled  *event
+	isPeriodic bool
 }
+
+// MarkPeriodic is for node.NewPeriodicTimer.
+func (t *timer) MarkPeriodic() { t.isPeriodic = true }
 
 func (t *timer) Reset(delay time.Duration) {
 	t.Stop()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -140,8 +141,10 @@ func (n *Network) Schedule(delay time.Duration, run func()) {
 	n.scheduleEvent(nil, n.elapsed+delay, run)
 }
 
-// IsQuiescent reports whether no event is pending, except at paused hosts.
-func (n *Network) IsQuiescent() bool { return len(n.queue) == 0 }
+// IsQuiescent reports whether no event is pending, except at paused hosts and for periodic timers.
+func (n *Network) IsQuiescent() bool {
+	return !slices.ContainsFunc(n.queue, func(queued *event) bool { return queued.timer == nil || !queued.timer.isPeriodic })
+}
 
 // RunFor advances the virtual time by duration.
 func (n *Network) RunFor(duration time.Duration) {
