@@ -62,8 +62,14 @@ func TestAppliedTransactionHasNoProofOfRefusal(t *testing.T) {
 			if refusal.Reason != test.expected || !isProofOf(c, applied, complete, payment) {
 				t.Fatalf("%s: the forgery has the reason %q, expected %q after a proven payment", payment.IdempotencyKey, refusal.Reason, test.expected)
 			}
+			if refusal.reply.Result.Provisional {
+				if _, err := c.VerifyProof(refusal.BuildProof(complete)); err == nil {
+					t.Errorf("%s: the provisional refusal has a proof", payment.IdempotencyKey)
+				}
+				continue
+			}
 			disclosures := []Disclosure{complete}
-			if c.engine.collections["a"].getFormat() == ledger.Format3 {
+			if c.engine.collections["a"].getFormat() >= ledger.Format3 {
 				// A second proof could show the refusal at the same position.
 				disclosures = append(disclosures, Disclosure{Request: true, Position: true})
 			}

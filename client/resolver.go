@@ -169,7 +169,7 @@ func (r *resolver) noteResult(encoding *contract.Transaction, result Result) {
 	if !encoding.HasCall() || !mayConcernUpgrade(result) {
 		return
 	}
-	if result.Receipt != nil && precedesVersionCheck(result.Receipt.Reason) {
+	if result.Receipt != nil && precedesVersionCheck(result.Receipt.Reason) && !result.Receipt.reply.Result.Provisional {
 		r.uncheckedRefusal = &encodingRefusal{encoding, result.Receipt}
 		return
 	}

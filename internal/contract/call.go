@@ -112,6 +112,7 @@ func (t *Transaction) CheckVersions(env *Environment) (refusal *wire.Result) {
 			refusal = buildRefusal(wire.Reason_REASON_CONTRACT_UPGRADED, message)
 		case call.Version == 0 || call.Version > version:
 			refusal = buildRefusal(wire.Reason_REASON_CONTRACT_NOT_FOUND, fmt.Sprintf("contract %s has no version %d", call.Contract, call.Version))
+			refusal.Provisional = call.Version > 0 && env.Rules.ConfirmsBindings
 		case call.Version < version:
 			refusal = buildRefusal(wire.Reason_REASON_CONTRACT_UPGRADED, fmt.Sprintf("version %d of contract %s has been replaced", call.Version, call.Contract))
 			refusal.Provisional = env.Rules.MarksProvisionalRefusals
@@ -234,6 +235,8 @@ type callRecords struct {
 	input    script.Call
 	// hasFalseKeys is set if the call failed because its client declared other keys than the contract.
 	hasFalseKeys bool
+	// hasBoundKeys is set once the contract has declared the same keys as the client.
+	hasBoundKeys bool
 }
 
 var errKeyMismatch = errors.New("the keys of the call are not those that the contract declares for its arguments")
@@ -247,6 +250,7 @@ func (r *callRecords) BindKeys(keys []script.Key) error {
 	if r.hasFalseKeys = !r.hasKeys(keys); r.hasFalseKeys {
 		return errKeyMismatch
 	}
+	r.hasBoundKeys = true
 	return nil
 }
 

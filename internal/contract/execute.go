@@ -72,13 +72,17 @@ func (t *Transaction) Execute(env *Environment, values []*wire.Value) (*wire.Res
 	state := execution{Environment: env, keys: t.Keys, records: env.records, references: t.references}
 	result := &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED}
 	for index, operation := range t.operations {
+		env.callRecords.hasBoundKeys = false
 		refusal := state.runOperation(operation, result)
 		if refusal == nil && state.returnedBytes > ledger.MaxResultBytes {
 			refusal = buildRefusal(wire.Reason_REASON_RESULT_TOO_LARGE, "")
 		}
 		if refusal != nil {
 			refusal.OperationIndex = uint32(index)
-			return refusal, nil
+			if env.callRecords.hasBoundKeys {
+				index++
+			}
+			return env.confirmBindings(t.operations[index:], refusal), nil
 		}
 	}
 	if env.collectWrites(values) > MaxWrittenBytes {

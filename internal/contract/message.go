@@ -84,8 +84,10 @@ func parseDelivery(call *wire.Call, program *script.Program) (*delivery, error) 
 
 // HasOnlyDeliveries reports whether t has operations, and each is a delivery.
 func (t *Transaction) HasOnlyDeliveries() bool {
-	return t.hasCall && !slices.ContainsFunc(t.operations, func(o *wire.Operation) bool { return o.GetCall().GetFunction() != DeliveryFunction })
+	return t.hasCall && !slices.ContainsFunc(t.operations, func(o *wire.Operation) bool { return !isDelivery(o.GetCall()) })
 }
+
+func isDelivery(call *wire.Call) bool { return call.GetFunction() == DeliveryFunction }
 
 // listRecordKeys returns the keys that follow the handler's.
 func (d *delivery) listRecordKeys() [][]byte {

@@ -2,26 +2,36 @@ package executor
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/ledger/ledgertest"
+	"pinegate.example/cordon/internal/sim/fastcrypto"
 	"pinegate.example/cordon/internal/wire"
 )
 
 // newKeyedCall returns the encoding under version of one call, with its keys on shard. Version 0 is the unbound call.
 func (w *world) newKeyedCall(idempotencyKey string, version uint64, shard int, others ...*wire.Operation) *request {
-	operation := newSumCall(version, 0, formatKeyOnShard(w, shard, 0), formatKeyOnShard(w, shard, 1))
+	return w.newCallWithTrueShard(idempotencyKey, version, shard, 0, others...)
+}
+
+// newCallWithTrueShard is newKeyedCall for a call whose contract declares keys on trueShard.
+func (w *world) newCallWithTrueShard(idempotencyKey string, version uint64, shard, trueShard int, others ...*wire.Operation) *request {
+	operation := newSumCall(version, 0, formatKeyOnShard(w, trueShard, 0), formatKeyOnShard(w, trueShard, 1))
 	call := operation.GetCall()
-	call.Arguments = []byte(`{"keys":[],"loops":0}`)
+	call.Keys = [][]byte{formatKeyOnShard(w, shard, 0), formatKeyOnShard(w, shard, 1)}
 	if version == 0 {
 		call.Keys, call.Written = nil, nil
 	}
 	return w.all.newKeyedRequest(idempotencyKey, append(others, operation)...)
 }
 
-func newWorldWithContract(t *testing.T) *world {
-	w := newWorld(t, getFixture(), 1, maker, supplier)
+func newWorldWithContract(t *testing.T) *world { return newWorldWithContractIn(t, getFixture()) }
+
+func newWorldWithContractIn(t *testing.T, f *fixture) *world {
+	w := newWorld(t, f, 1, maker, supplier)
 	w.executeBlock(w.all, w.all.newApproval(maker, 1), w.all.newApproval(supplier, 1))
 	return w
 }
@@ -44,8 +54,12 @@ func TestRejectedCallStallsNoShardOfAPartner(t *testing.T) {
 
 // Each sequence of three encodings is ordered in three blocks, and in one cross section.
 func TestRejectedCallIsFinalOnlyIfNoEncodingExecutes(t *testing.T) {
+	ledgertest.RunFromFormat(t, ledger.Format3, checkSequencesOfEncodings)
+}
+
+func checkSequencesOfEncodings(t *testing.T, format ledger.Format) {
 	const unbound, encodingCount = 2, 3
-	w := newWorldWithContract(t)
+	w := newWorldWithContractIn(t, newFixtureInFormat(format, fastcrypto.NewSuite(), 4, 1<<30, 0))
 	for sequence := range 2 * encodingCount * encodingCount * encodingCount {
 		isOneBlock, key := sequence%2 == 0, fmt.Sprint(sequence)
 		var requests []*request
@@ -54,11 +68,15 @@ func TestRejectedCallIsFinalOnlyIfNoEncodingExecutes(t *testing.T) {
 			reads = []*wire.Operation{newGet(0, formatKeyOnShard(w, 0, 2)), newGet(0, formatKeyOnShard(w, 1, 2))}
 		}
 		encodings := []int{sequence / 2 % encodingCount, sequence / 6 % encodingCount, sequence / 18, unbound}
+		trueShard := slices.Min(encodings) % unbound
+		if format.GetRules().ConfirmsBindings && trueShard == 0 && slices.Contains(encodings, 1) {
+			continue // One version has keys on only one of the shards, and false keys leave no outcome.
+		}
 		for _, encoding := range encodings {
 			if encoding == unbound {
-				requests = append(requests, w.newKeyedCall(key, 0, 0, reads...))
+				requests = append(requests, w.newCallWithTrueShard(key, 0, 0, trueShard, reads...))
 			} else {
-				requests = append(requests, w.newKeyedCall(key, 1, encoding, reads...))
+				requests = append(requests, w.newCallWithTrueShard(key, 1, encoding, trueShard, reads...))
 			}
 			if !isOneBlock {
 				w.commitBlock(w.all, requests[len(requests)-1])

@@ -2,7 +2,6 @@ package executor
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -57,7 +56,7 @@ func (w *world) executeInFormat1(log *testLog, r *request, seed, credential []by
 }
 
 // Executors look for an outcome of format 1 only on the shards of a call's declared keys, which the client chooses.
-func TestKnownBugModifiedClientGetsRefusalOfAppliedFormat1Call(t *testing.T) {
+func TestFalseBindingOfAppliedFormat1CallGetsNoFinalRefusal(t *testing.T) {
 	w, profile := newFormat1World(t)
 	log, call := w.private, newSumCall(1, 0, formatKeyOnShard(w, 0, 0), formatKeyOnShard(w, 0, 1))
 	for _, r := range []*request{log.newApproval(maker, 1), log.newKeyedRequest("payment", call)} {
@@ -70,23 +69,36 @@ func TestKnownBugModifiedClientGetsRefusalOfAppliedFormat1Call(t *testing.T) {
 		log.change = ledger.NewFormatChange(log.collection.ID, format)
 		w.executeBlock(log)
 	}
-	sealRetry := func() *request {
-		draft := log.newDraft(maker, buildTransaction("payment", call))
+	sealRetry := func(operations ...*wire.Operation) *request {
+		draft := log.newDraft(maker, buildTransaction("payment", operations...))
 		draft.Format = ledger.CurrentFormat
 		return log.sealDraft(draft)
 	}
-	retry := sealRetry()
+	retry := sealRetry(call)
 	w.requireApplied("an unmodified retry", w.executeBlock(log, retry)[0])
 	if position := w.collectReceipts(log)[retry][0].Position; position != appliedPosition {
 		t.Fatalf("an unmodified retry has position %d, expected %d", position, appliedPosition)
 	}
 
-	call.GetCall().Keys = [][]byte{formatKeyOnShard(w, 1, 0), formatKeyOnShard(w, 1, 1)}
-	var violation error
-	if result := w.executeBlock(log, sealRetry())[0]; result.Verdict == wire.Verdict_VERDICT_REFUSED && !result.Provisional {
-		violation = fmt.Errorf("the applied call has the final refusal %v in format %d", result.Reason, log.header.GetFormat())
+	falseKeys := [][]byte{formatKeyOnShard(w, 1, 0), formatKeyOnShard(w, 1, 1)}
+	failing := newAdd(falseKeys[0], 1)
+	failing.GetAdd().Maximum = new(int64(0))
+	foreignRead := newSumCall(1, 0, falseKeys[0], falseKeys[1])
+	foreignRead.GetCall().Written[0], foreignRead.GetCall().Written[1], foreignRead.GetCall().Collections = true, false, []uint64{0, 77}
+	call.GetCall().Keys = falseKeys
+	for _, test := range []struct {
+		operations []*wire.Operation
+		expected   wire.Reason
+	}{
+		{[]*wire.Operation{call}, wire.Reason_REASON_CONTRACT_FAILED},
+		{[]*wire.Operation{failing, call}, wire.Reason_REASON_OUT_OF_BOUNDS},
+		{[]*wire.Operation{newSumCall(9, 0, falseKeys[0], falseKeys[1])}, wire.Reason_REASON_CONTRACT_NOT_FOUND},
+		{[]*wire.Operation{foreignRead}, wire.Reason_REASON_NOT_A_DEPENDENCY},
+	} {
+		if result := w.executeBlock(log, sealRetry(test.operations...))[0]; result.Reason != test.expected || !result.Provisional {
+			t.Errorf("a false binding has the result %v, expected the provisional refusal %v", result, test.expected)
+		}
 	}
-	require.ExpectFailure(t, violation, "has the final refusal")
 }
 
 // The orderers of v0.1.0 could not check a credential, which was inside the ciphertext.

@@ -226,7 +226,7 @@ func (l *testLog) executeSerially(draft *submission.Draft, keyEpoch uint32, tran
 		}
 		defer func() {
 			for _, outcomeKey := range storedKeys {
-				if outcome.Result.Reason != wire.Reason_REASON_CONTRACT_UPGRADED && l.outcomes[outcomeKey] == nil {
+				if outcome.Result.Reason != wire.Reason_REASON_CONTRACT_UPGRADED && !outcome.Result.Provisional && l.outcomes[outcomeKey] == nil {
 					l.outcomes[outcomeKey] = outcome
 				}
 			}

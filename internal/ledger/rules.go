@@ -89,6 +89,8 @@ type Rules struct {
 	ComparesCanonicalCalls bool
 	// ChecksVersionsFirst: a call of a version that is not installed gets no refusal that its keys cause.
 	ChecksVersionsFirst bool
+	// ConfirmsBindings: a refusal is provisional if a call names a future version, or other keys than its contract declares.
+	ConfirmsBindings bool
 	// CopiesNoErasableValues: no repetition stages a purged value, and an extended outcome from before the earliest position loses its result.
 	CopiesNoErasableValues bool
 

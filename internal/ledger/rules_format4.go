@@ -18,6 +18,7 @@ func buildFormat4Rules() Rules {
 
 	// Outcomes and retries.
 	rules.ChecksVersionsFirst = true
+	rules.ConfirmsBindings = true
 	rules.CopiesNoErasableValues = true
 
 	// Budgets.

@@ -120,7 +120,7 @@ var mutations = []mutation{
 	{"Rejected transactions do not execute", "internal/executor/apply/transaction.go", "!t.IsAdmitted()", "t.Rejection == wire.Reason_REASON_MALFORMED"},
 	{
 		"Reads only of dependencies", "internal/executor/apply/transaction.go",
-		"buildRefusal(wire.Reason_REASON_NOT_A_DEPENDENCY)", "&wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED}",
+		`r.refuseBeforeExecution(t, wire.Reason_REASON_NOT_A_DEPENDENCY, "")`, "&wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED}",
 	},
 	{"Dependency vector of a retry", "internal/executor/release/reply.go", "position < header.FirstPosition", "false"},
 	{"State transfer: waits for unstored blocks", "internal/executor/pipeline.go", "case len(p.unstored) == 0:", "case len(p.unstored) >= 0:"},

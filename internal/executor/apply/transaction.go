@@ -91,14 +91,14 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 	switch loadedBytes, isComplete := r.collectArguments(s, t); {
 	case effect.Result != nil:
 	case r.Block.Header.IsClosed() && !t.Body.IsReadOnly() && !r.isDeliveryAfterClosure(t):
-		effect.Result = buildRefusal(wire.Reason_REASON_COLLECTION_CLOSED)
+		effect.Result = r.refuseBeforeExecution(t, wire.Reason_REASON_COLLECTION_CLOSED, "")
 	case t.Body.HasPurge && !r.canPurge(t):
-		effect.Result = buildRefusal(wire.Reason_REASON_PURGE_NOT_APPROVED)
+		effect.Result = r.refuseBeforeExecution(t, wire.Reason_REASON_PURGE_NOT_APPROVED, "")
 	case t.HasInvalidRead:
-		effect.Result = buildRefusal(wire.Reason_REASON_NOT_A_DEPENDENCY)
+		effect.Result = r.refuseBeforeExecution(t, wire.Reason_REASON_NOT_A_DEPENDENCY, "")
 	case loadedBytes > contract.MaxLoadedBytes && r.environment.Rules.LoadsFairly:
-		effect.Result = buildRefusal(wire.Reason_REASON_RESULT_TOO_LARGE)
-		effect.Result.Message = fmt.Sprintf("the values that the transaction reads exceed %d bytes", contract.MaxLoadedBytes)
+		message := fmt.Sprintf("the values that the transaction reads exceed %d bytes", contract.MaxLoadedBytes)
+		effect.Result = r.refuseBeforeExecution(t, wire.Reason_REASON_RESULT_TOO_LARGE, message)
 	case !isComplete:
 		return buildNotExecuted(t, wire.Reason_REASON_RESULT_TOO_LARGE), nil
 	default:
@@ -133,6 +133,22 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 		}
 	}
 	return Answer{t, effect.Result, t.Position}, nil
+}
+
+// refuseBeforeExecution returns the result of t, none of whose operations runs.
+func (r *Run) refuseBeforeExecution(t *plan.Transaction, reason wire.Reason, message string) *wire.Result {
+	env, refusal := &r.environment, buildRefusal(reason)
+	refusal.Message = message
+	if !env.Rules.ConfirmsBindings || !t.Body.HasCall() {
+		return refusal
+	}
+	if t.HasInvalidRead {
+		// Only a directory could name that collection, and the directories differ during an update.
+		refusal.Provisional = true
+		return refusal
+	}
+	env.Steps, env.UsedSteps = min(int(t.Steps), script.MaxSteps), 0
+	return t.Body.ConfirmRefusal(env, refusal)
 }
 
 // isDeliveryAfterClosure reports whether t may execute in a closed collection although it writes.
