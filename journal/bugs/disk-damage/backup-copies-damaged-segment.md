@@ -6,7 +6,7 @@
 - **Fix:** Before it sends anything, the node checks the synced frames of each changed segment and table, and the blocks of Pebble's changed
   files. Damage fails the run and starts the node's repair. `verify` runs the same check on every file, so it also finds what earlier releases copied.
   A damaged write-ahead log, which Pebble would take for a torn one, fails the run too.
-- **Left out:** An executor's bundles, whose log may contain torn frames. A restored executor that finds damage there repairs itself from its salvage.
+- **Left out at first:** [An executor's bundles](backup-skips-bundles.md).
 - **Cost:** A backup reads each changed file twice, and `verify` each chunk.
 - **Test:** `TestDamagedSegmentNeitherReplacesABackupNorVerifies`, `TestBackupOfDamagedSegmentStartsTheRepair`,
   `TestCheckBackupFindsChangedByteInTableOrBlobFile` and `TestBackupOfDamagedLogFailsOnce`.
