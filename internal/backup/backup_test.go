@@ -179,3 +179,26 @@ func TestChunkStaysReadableAfterTransientFailure(t *testing.T) {
 	require.NoError(t, os.Rename(path, path+damageMarkerSuffix))
 	f.expectFiles(expected)
 }
+
+// A kill can follow the removal of the report, or the replacement of the manifest.
+func TestUpdateThatIsKilledWhileItCommitsLeavesAVerifiableBackup(t *testing.T) {
+	f := newFixture(t)
+	f.writeFile("log", []byte("content"), longAgo)
+	require.Value(f.updateBackup(0))
+	directory := require.Value(OpenForUpdate(f.backupPath))
+	manifestPath, reportPath := filepath.Join(f.backupPath, manifestName), filepath.Join(f.backupPath, ReportName)
+	// A directory in its place makes the replacement of the manifest fail.
+	require.NoError(t, errors.Join(os.Rename(manifestPath, manifestPath+".kept"), os.Mkdir(manifestPath, 0o700)))
+	if err := directory.commitManifest(directory.manifest); err == nil || !durable.IsAbsent(reportPath) {
+		t.Errorf("the commit returned %v, expected a failure after the removal of the previous report", err)
+	}
+	directory.Close()
+	require.NoError(t, errors.Join(os.Remove(manifestPath), os.Rename(manifestPath+".kept", manifestPath), os.RemoveAll(reportPath)))
+
+	directory = require.Value(Open(f.backupPath))
+	defer directory.Close()
+	require.NoError(t, directory.VerifyReport())
+	if node := require.Value(LoadReport(reportPath)).Node; node != f.node {
+		t.Errorf("the report is of node %d, expected %d", node, f.node)
+	}
+}

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"google.golang.org/protobuf/proto"
+
 	"pinegate.example/cordon/internal/boundedfile"
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/storage/durable"
@@ -127,8 +129,11 @@ func readManifest(path string) (*wire.BackupManifest, error) {
 	return manifest, nil
 }
 
-// commitManifest writes the report second. If it stays the previous one, it understates the backup.
+// commitManifest removes the previous report first, so that the file ReportName is the manifest's or absent.
 func (d *Directory) commitManifest(manifest *wire.BackupManifest) error {
+	if err := errors.Join(os.RemoveAll(filepath.Join(d.path, ReportName)), durable.SyncPath(d.path)); err != nil {
+		return err
+	}
 	encoded := wire.Encode(manifest)
 	hash := sha256.Sum256(encoded)
 	if err := durable.ReplaceFile(filepath.Join(d.path, manifestName), append(hash[:], encoded...), 0o600); err != nil {
@@ -138,5 +143,9 @@ func (d *Directory) commitManifest(manifest *wire.BackupManifest) error {
 		return err
 	}
 	d.manifest = manifest
-	return config.SaveStoreReport(filepath.Join(d.path, ReportName), manifest.Report)
+	return d.saveReport()
+}
+
+func (d *Directory) saveReport() error {
+	return config.SaveStoreReport(filepath.Join(d.path, ReportName), proto.CloneOf(d.GetReport()))
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -94,8 +95,11 @@ func (r fileReader) ReadAt(buffer []byte, offset int64) (byteCount int, _ error)
 	return byteCount, nil
 }
 
-// VerifyReport returns an error unless the file ReportName has the manifest's report.
+// VerifyReport returns an error unless the file ReportName has the manifest's report. It writes the file if an update was killed before that.
 func (d *Directory) VerifyReport() error {
+	if durable.IsAbsent(filepath.Join(d.path, ReportName)) {
+		_ = d.saveReport() // On a read-only volume, the error below names the remedy.
+	}
 	report, err := config.LoadStoreReport(filepath.Join(d.path, ReportName))
 	expected := proto.CloneOf(d.GetReport())
 	// Only the file has a format version.

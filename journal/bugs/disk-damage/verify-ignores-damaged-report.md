@@ -4,5 +4,5 @@
 - **Symptom:** A backup with a changed byte in `report.json` was `intact`, and `company restore` refused it.
 - **Cause:** No hash covers that file, and `verify` read only the manifest's copy of the report.
 - **Fix:** `verify` compares the two, and `company restore` reads a backup directory's report from its manifest.
-- **Cost:** After a backup that was killed between the two files, `verify` fails until the next backup.
+- **Cost:** At first, `verify` failed after [a backup that was killed between the two files](../interrupted-commands/killed-backup-fails-verify.md).
 - **Test:** `TestBackupWithChangedReportDoesNotVerify`.
