@@ -78,17 +78,20 @@ func newBackupVerifyCommand() *cobra.Command {
 }
 
 func newBackupExportCommand() *cobra.Command {
-	return &cobra.Command{
+	var isSingleShard bool
+	command := &cobra.Command{
 		Use:   "export COLLECTION FILE DIRECTORY...",
 		Short: "Write a collection's records from an executor's backup of each shard, as JSON Lines that \"cordon import\" reads",
 		Args:  cobra.MinimumNArgs(3),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			name, path := arguments[0], arguments[1]
 			return clientcli.WriteExport(command.OutOrStdout(), name, path, func(writeRecord func(key, value []byte) error) (uint64, error) {
-				return daemon.ScanBackups(command.Context(), arguments[2:], name, path+".cordon-store", writeRecord)
+				return daemon.ScanBackups(command.Context(), arguments[2:], isSingleShard, name, path+".cordon-store", writeRecord)
 			})
 		},
 	}
+	command.Flags().BoolVar(&isSingleShard, "single-shard", false, "take one backup, and write only its shard's records, as of its last position")
+	return command
 }
 
 func newCreateKeyCommand() *cobra.Command {

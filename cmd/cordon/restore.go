@@ -78,7 +78,13 @@ func newReportCommand() *cobra.Command {
 		Use:   "report --config FILE --output FILE",
 		Short: "Write what this stopped node's store holds, for \"cordon company restore\"",
 		Args:  cobra.NoArgs,
-		RunE:  func(*cobra.Command, []string) error { return daemon.WriteReport(configPath, outputPath) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			omittedNames, err := daemon.WriteReport(configPath, outputPath)
+			if err == nil && len(omittedNames) > 0 {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "The report omits %q, since this executor lacks some of their records.\n", omittedNames)
+			}
+			return err
+		},
 	}
 	addRequiredFlag(command, &configPath, "config", "the node's configuration `file`")
 	addRequiredFlag(command, &outputPath, "output", "the report's `file`")

@@ -19,6 +19,7 @@ import (
 	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
+	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -30,6 +31,7 @@ type BackupResult struct {
 }
 
 // UpdateBackup brings the backup directory at outputPath up to the store of the node at configPath, which may be running.
+// If an executor lacks records of a collection that the backup does not have yet, it backs up the others and returns records.ErrIncomplete.
 func UpdateBackup(ctx context.Context, configPath, outputPath string) (result BackupResult, _ error) {
 	c, err := loadConfiguration(configPath)
 	if err != nil {
@@ -37,6 +39,10 @@ func UpdateBackup(ctx context.Context, configPath, outputPath string) (result Ba
 	}
 	if result, err = c.updateBackup(ctx, outputPath); err != nil {
 		return result, err
+	}
+	if names := c.listOmittedCollections(result.Report); len(names) > 0 {
+		return result, fmt.Errorf("backup %s now has every collection except %q, since %w; repeat the command once it has them, or use another executor",
+			outputPath, names, records.ErrIncomplete)
 	}
 	markerPath, startedAt := c.getBackupMarkerPath(), time.Unix(0, result.Report.TimeNs)
 	if err := errors.Join(durable.ReplaceFile(markerPath, nil, 0o600), os.Chtimes(markerPath, startedAt, startedAt)); err != nil {

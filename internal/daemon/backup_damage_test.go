@@ -3,9 +3,11 @@ package daemon_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/storage/damagetest"
+	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
 	"pinegate.example/cordon/internal/storage/records"
@@ -112,4 +115,33 @@ func TestBackupWithChangedReportDoesNotVerify(t *testing.T) {
 	if name := require.Value(backup.LoadReport(directory)).NodeName; !strings.HasSuffix(name, "orderer0") {
 		t.Errorf("the directory's report is that of %s, expected orderer0", name)
 	}
+}
+
+func TestCollectionWithoutGenesisRefusesNoOtherCollection(t *testing.T) {
+	n := provisionNode(t, maker.Executor(0))
+	complete := require.Value(backup.LoadReport(n.writeBackup())).Collections
+	store := require.Value(pebblekv.Open(n.getPath("data"), pebblekv.RecordOptions()))
+	table, _ := records.FindDamagedFile(files.NewCorruptionError(fmt.Sprintf("genesis-%016x-0", complete[0].Collection), "damaged by the test"))
+	requireNoError(t, errors.Join(table.Discard(store), store.Close()))
+	requireOtherCollections := func(path string) {
+		t.Helper()
+		if actual := require.Value(backup.LoadReport(path)).Collections; len(actual) == 0 || len(actual) != len(complete)-1 || actual[0].Name != complete[1].Name {
+			t.Errorf("%s has the collections %v, expected those of %v without the first", path, actual, complete)
+		}
+	}
+	if names := require.Value(daemon.WriteReport(n.getPath("config.json"), n.getPath("report.json"))); !slices.Equal(names, []string{complete[0].Name}) {
+		t.Errorf("the report omits %q, expected %q", names, complete[0].Name)
+	}
+	requireOtherCollections(n.getPath("report.json"))
+
+	if err := n.updateBackup(); err == nil || len(require.Value(backup.LoadReport(n.getPath("backup"))).Collections) != len(complete) {
+		t.Errorf("the update of a backup that has the collection returned %v, expected a refusal", err)
+	}
+	requireNoError(t, os.RemoveAll(n.getPath("backup")))
+	require.ErrorIs(t, n.updateBackup(), records.ErrIncomplete)
+	requireNoError(t, errors.Join(n.verifyBackup(), os.RemoveAll(n.getPath("data"))))
+	requireOtherCollections(n.getPath("backup"))
+	requireNoError(t, daemon.Restore(t.Context(), n.getPath("config.json"), n.getPath("backup")))
+	n.stopProcess(n.startProcess(noFault))
+	n.expectQuarantineCount(0)
 }

@@ -19,7 +19,8 @@ import (
 
 // ScanBackups visits the records of the named collection in one executor backup of each shard, as of the highest position
 // that all of them have reached, and returns that position. It extracts one backup at a time into workPath, which it replaces and deletes.
-func ScanBackups(ctx context.Context, paths []string, name, workPath string, visit func(key, value []byte) error) (position uint64, _ error) {
+// If isSingleShard is set, paths must be one backup, and only its shard is visited.
+func ScanBackups(ctx context.Context, paths []string, isSingleShard bool, name, workPath string, visit func(key, value []byte) error) (position uint64, _ error) {
 	var directories []*backup.Directory
 	var reports []*wire.StoreReport
 	for _, path := range paths {
@@ -30,14 +31,16 @@ func ScanBackups(ctx context.Context, paths []string, name, workPath string, vis
 		defer directory.Close()
 		directories, reports = append(directories, directory), append(reports, directory.GetReport())
 	}
-	collection, position, err := findCommonPosition(paths, reports, name)
+	collection, position, err := findCommonPosition(paths, reports, isSingleShard, name)
 	for index := 0; err == nil && index < len(directories); index++ {
-		err = scanBackup(ctx, directories[index], workPath, collection, position, visit)
+		if err = scanBackup(ctx, directories[index], workPath, collection, position, visit); err != nil {
+			err = fmt.Errorf("backup %s: %w", paths[index], err)
+		}
 	}
 	return position, err
 }
 
-func findCommonPosition(paths []string, reports []*wire.StoreReport, name string) (collection, position uint64, _ error) {
+func findCommonPosition(paths []string, reports []*wire.StoreReport, isSingleShard bool, name string) (collection, position uint64, _ error) {
 	position = math.MaxUint64
 	for index, report := range reports {
 		id := ledger.NodeID(report.Node)
@@ -49,8 +52,10 @@ func findCommonPosition(paths []string, reports []*wire.StoreReport, name string
 			return 0, 0, fmt.Errorf("%s and %s are backups of different companies, or from before and after a restore", paths[0], paths[index])
 		case slices.ContainsFunc(reports[:index], func(other *wire.StoreReport) bool { return ledger.NodeID(other.Node).Cluster() == id.Cluster() }):
 			return 0, 0, fmt.Errorf("%s is a second backup of shard %d", paths[index], id.Cluster().Shard)
-		case int(report.ShardCount) != len(reports):
-			return 0, 0, fmt.Errorf("%d backups, expected an executor's of each of the %d shards", len(reports), report.ShardCount)
+		case isSingleShard && len(reports) != 1:
+			return 0, 0, fmt.Errorf("%d backups, expected one with --single-shard", len(reports))
+		case !isSingleShard && int(report.ShardCount) != len(reports):
+			return 0, 0, fmt.Errorf("%d backups, expected an executor's of each of the %d shards, or one with --single-shard", len(reports), report.ShardCount)
 		case found < 0:
 			return 0, 0, fmt.Errorf("%s has no collection %q", paths[index], name)
 		}

@@ -9,14 +9,15 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"pinegate.example/cordon/internal/backup"
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/node/host"
 	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
+	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/storage/votelog"
 )
 
@@ -33,6 +34,8 @@ type backupServer struct {
 	mutex      sync.Mutex
 	store      *pebblekv.Store
 	configPath string
+	// records is the store of an executor's current machine.
+	records *atomic.Pointer[records.Store]
 	// reportDamage makes the node repair its store.
 	reportDamage func(cause error)
 }
@@ -47,8 +50,11 @@ func (s *backupServer) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 	if err == nil {
 		status, err = host.FetchStatus(request.Context(), c.config.AdminSocket)
 	}
+	if err == nil && s.records.Load() == nil && ledger.NodeID(c.config.Node).Role() == ledger.RoleExecutor {
+		err = errors.New("the executor has not opened its records yet")
+	}
 	if err == nil {
-		err = c.useStoreCopy(s.store, &status.Status, func(source backup.Source) error {
+		err = c.useStoreCopy(s.store, &runningNode{&status.Status, s.records.Load()}, func(source backup.Source) error {
 			// After any other failure the stream is short, which its reader reports.
 			if err := backup.WriteStream(writer, request.Body, source); errors.Is(err, errDamagedStore) {
 				return err
@@ -65,15 +71,15 @@ func (s *backupServer) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 	}
 }
 
-// useStoreCopy calls use with a consistent copy of store. The report precedes the copy, which so holds at least what it states.
-func (c configuration) useStoreCopy(store *pebblekv.Store, status *node.Status, use func(backup.Source) error) error {
-	report, err := c.buildReport(store, status)
+// useStoreCopy calls use with a consistent copy of store. running is nil for a stopped node.
+func (c configuration) useStoreCopy(store *pebblekv.Store, running *runningNode, use func(backup.Source) error) error {
 	path := getStoreCopyPath(c.config.DataDirectory)
-	if err = errors.Join(err, os.RemoveAll(path)); err != nil {
+	if err := os.RemoveAll(path); err != nil {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(path) }() // The next start removes a leftover.
-	if err := store.WriteBackup(path); err != nil {
+	report, err := c.buildReport(store, running, func() error { return store.WriteBackup(path) })
+	if err != nil {
 		return err
 	}
 	return use(backup.Source{

@@ -49,6 +49,8 @@ type daemon struct {
 	repairedGenesisTables []records.DamagedFile
 	// repairedSegments are the segments of bodies that this process has rewritten.
 	repairedSegments []uint32
+	// records is the store of the last executor that buildMachine has returned.
+	records atomic.Pointer[records.Store]
 	// missingReserveBytes is what the repair reserve lacked after its last update.
 	missingReserveBytes atomic.Uint64
 }
@@ -149,7 +151,7 @@ func (d *daemon) runWithStore(ctx context.Context) error {
 	}
 	hostContext, stopHost := context.WithCancelCause(ctx)
 	defer stopHost(nil)
-	backups := &backupServer{configPath: d.configPath, reportDamage: stopHost}
+	backups := &backupServer{configPath: d.configPath, records: &d.records, reportDamage: stopHost}
 	err := os.RemoveAll(getStoreCopyPath(d.config.DataDirectory))
 	if err == nil && ledger.NodeID(d.config.Node).Role() == ledger.RoleExecutor {
 		if err = d.convertRecords(ctx); ctx.Err() != nil {

@@ -112,6 +112,9 @@ func (d *daemon) buildMachine(env node.Env, store kv.Store) (node.Machine, error
 	if err == nil && store != nil {
 		err = RecordStoreOwner(store, d.config)
 	}
+	if owner, isExecutor := machine.(interface{ GetStore() *records.Store }); isExecutor {
+		d.records.Store(owner.GetStore())
+	}
 	return machine, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -20,19 +21,21 @@ import (
 )
 
 // WriteReport writes what the store of the stopped node at configPath holds, for "cordon company restore".
-func WriteReport(configPath, outputPath string) error {
+// It returns the names of the collections that the report omits, because the executor lacks some of their records.
+func WriteReport(configPath, outputPath string) (omittedNames []string, _ error) {
 	c, err := loadConfiguration(configPath)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if _, err := config.LoadStoreReport(outputPath); err != nil && !durable.IsAbsent(outputPath) {
-		return fmt.Errorf("%s exists, and is not an earlier report", outputPath)
+		return nil, fmt.Errorf("%s exists, and is not an earlier report", outputPath)
 	}
-	return c.useStoppedStore(func(store *pebblekv.Store) error {
-		report, err := c.buildReport(store, nil)
+	err = c.useStoppedStore(func(store *pebblekv.Store) error {
+		report, err := c.buildReport(store, nil, func() error { return nil })
 		if err != nil {
 			return err
 		}
+		omittedNames = c.listOmittedCollections(report)
 		isCopy, err := isCopiedDirectory(c.config.DataDirectory)
 		if err != nil {
 			return err
@@ -43,6 +46,16 @@ func WriteReport(configPath, outputPath string) error {
 		}
 		return config.SaveStoreReport(outputPath, report)
 	})
+	return omittedNames, err
+}
+
+func (c configuration) listOmittedCollections(report *wire.StoreReport) (names []string) {
+	for _, collection := range c.directory.Collections {
+		if !slices.ContainsFunc(report.Collections, func(part *wire.CollectionReport) bool { return part.Collection == uint64(collection.ID) }) {
+			names = append(names, collection.Name)
+		}
+	}
+	return names
 }
 
 // useStoppedStore calls use with the store of a node that is not running, and keeps that node from starting meanwhile.
@@ -85,22 +98,45 @@ func checkUser(dataDirectory string) error {
 	return err
 }
 
-// buildReport describes store. A running node passes its status, since only an executor's machine may read its value log.
-func (c configuration) buildReport(store kv.Store, status *node.Status) (*wire.StoreReport, error) {
+// runningNode is what a report needs of a node that runs.
+type runningNode struct {
+	status *node.Status
+	// records is set for an executor. No second records.Store may read a value log that one writes.
+	records *records.Store
+}
+
+// buildReport calls copyStore, and describes that copy of store. The copy has at least the blocks, and at most the limits,
+// that the report states. running is nil for a stopped node.
+func (c configuration) buildReport(store kv.Store, running *runningNode, copyStore func() error) (*wire.StoreReport, error) {
 	self := ledger.NodeID(c.config.Node)
+	if running == nil {
+		running = &runningNode{records: records.NewStore(store)}
+	}
+	wrapError := func(collectionName string, err error) error {
+		return fmt.Errorf("collection %q: %w; use another node of this cluster and tier", collectionName, err)
+	}
 	report := &wire.StoreReport{Node: c.config.Node, AuthorityKey: findOwnCompany(c.config).AuthorityKey, TimeNs: time.Now().UnixNano()}
 	for _, collection := range c.directory.Collections {
 		var part *wire.CollectionReport
 		var err error
 		if self.Role() == ledger.RoleOrderer {
-			part, err = c.reportLog(store, collection, findCollectionStatus(status, collection).Height)
-		} else {
-			part, err = c.reportRecords(records.NewStore(store), collection, status)
+			part, err = c.reportLog(store, collection, findCollectionStatus(running.status, collection).Height)
+		} else if part, err = executor.ReportProgress(running.records, collection); errors.Is(err, records.ErrIncomplete) {
+			continue
 		}
 		if err != nil {
-			return nil, fmt.Errorf("collection %q: %w; use another node of this cluster and tier", collection.Name, err)
+			return nil, wrapError(collection.Name, err)
 		}
 		part.Name, report.Collections = collection.Name, append(report.Collections, part)
+	}
+	if err := copyStore(); err != nil {
+		return nil, err
+	}
+	for index := 0; self.Role() == ledger.RoleExecutor && index < len(report.Collections); index++ {
+		part := report.Collections[index]
+		if err := executor.ReportRestoreLimits(running.records, c.directory, c.directory.FindCollection(ledger.CollectionID(part.Collection)), part); err != nil {
+			return nil, wrapError(part.Name, err)
+		}
 	}
 	report.NodeName, report.ShardCount = c.directory.FormatNodeName(self), uint32(c.directory.ShardCount)
 	report.RestartPosition = ledger.FindLatestRestartPosition(c.config.Directory.Restarts)
@@ -126,12 +162,4 @@ func (c configuration) reportLog(store kv.Store, collection *ledger.Collection, 
 			return report, err
 		}
 	}
-}
-
-func (c configuration) reportRecords(store *records.Store, collection *ledger.Collection, status *node.Status) (*wire.CollectionReport, error) {
-	if status == nil {
-		return executor.ReportCollection(store, c.directory, collection)
-	}
-	reached := findCollectionStatus(status, collection)
-	return executor.ReportRunningCollection(store, collection, reached.Height, reached.Position)
 }

@@ -18,16 +18,21 @@ import (
 // maxReportedPurgeCount bounds the keys of one collection in a report, apart from those of one further transaction.
 const maxReportedPurgeCount = 10_000
 
-// reportPurges sets the purges of report, which has the height and the position of the store. It omits those that a base
+// reportPurges sets the purges of report to those of all stored blocks. It omits those that a base
 // has absorbed, since no restore returns to before them.
 func reportPurges(store *records.Store, collection *ledger.Collection, report *wire.CollectionReport) error {
+	report.Purges, report.OmittedPurgePosition = nil, 0
+	progress, err := ReadProgress(store, collection.ID)
+	if err != nil {
+		return err
+	}
 	loader := apply.Loader{Store: store, Collection: collection.ID}
-	if last, err := loader.LoadLastPurge(report.Position); err != nil || last == 0 {
+	if last, err := loader.LoadLastPurge(progress.Position); err != nil || last == 0 {
 		return err
 	}
 	base := store.GetBase(report.Collection)
 	var positions []uint64
-	if err := loader.VisitPurgePositions(report.Position, func(position uint64) {
+	if err := loader.VisitPurgePositions(progress.Position, func(position uint64) {
 		if position > max(base.GetPosition(), collection.GetGenesisPosition()) {
 			positions = append(positions, position)
 		}
@@ -40,7 +45,7 @@ func reportPurges(store *records.Store, collection *ledger.Collection, report *w
 			report.OmittedPurgePosition = position
 			break
 		}
-		record, err := loadRecordOfPosition(store, report.Collection, max(base.GetHeight()+1, collection.GetFirstHeight()), report.Height, position)
+		record, err := loadRecordOfPosition(store, report.Collection, max(base.GetHeight()+1, collection.GetFirstHeight()), progress.Height, position)
 		if err != nil {
 			return err
 		}
@@ -48,7 +53,7 @@ func reportPurges(store *records.Store, collection *ledger.Collection, report *w
 			if write.Position != position || records.Namespace(write.Namespace) != records.NamespaceUser {
 				continue
 			}
-			if purgePosition, err := loader.LoadPurge(write.Key, report.Position); err != nil {
+			if purgePosition, err := loader.LoadPurge(write.Key, progress.Position); err != nil {
 				return err
 			} else if purgePosition == position {
 				report.Purges = append(report.Purges, &wire.PurgedKey{Key: write.Key, Position: position})
@@ -76,7 +81,7 @@ func loadRecordOfPosition(store *records.Store, collection, firstHeight, lastHei
 }
 
 // checkLostPurges returns an error if the restart of plan abandons a purge in store that no report has shown to the plan.
-// The report of a backup lists no purge.
+// A report of version 0.3.0 lists no purge.
 func checkLostPurges(store *records.Store, collection *ledger.Collection, plan *wire.CollectionPlan) error {
 	if plan.Restart == nil {
 		return nil

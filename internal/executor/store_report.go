@@ -18,32 +18,43 @@ func ReadProgress(store *records.Store, collection ledger.CollectionID) (*wire.E
 	return stored, errors.Join(err, stored.UnmarshalVT(encoded))
 }
 
-// ReportCollection describes what the store of a stopped executor holds of collection.
+// GetStore returns the store of the running executor, which other goroutines may read.
+func (e *Executor) GetStore() *records.Store { return e.store }
+
+// ReportCollection describes what store holds of collection. It returns records.ErrIncomplete if no restore can use that.
 func ReportCollection(store *records.Store, directory *ledger.Directory, collection *ledger.Collection) (*wire.CollectionReport, error) {
-	progress, err := ReadProgress(store, collection.ID)
+	report, err := ReportProgress(store, collection)
 	if err != nil {
 		return nil, err
 	}
-	report, err := ReportRunningCollection(store, collection, progress.Height, progress.Position)
-	if err == nil {
-		report.MinResumeHeight, err = findMinResumeHeight(store, directory, collection)
-	}
-	if err == nil {
-		err = reportPurges(store, collection, report)
-	}
-	return report, err
+	return report, ReportRestoreLimits(store, directory, collection, report)
 }
 
-// ReportRunningCollection is ReportCollection beside a machine that has reached height and position. It reads no block.
-func ReportRunningCollection(store *records.Store, collection *ledger.Collection, height, position uint64) (*wire.CollectionReport, error) {
-	id := uint64(collection.ID)
-	base, err := store.ReadBase(id)
+// ReportProgress is the part of ReportCollection that also holds for a later copy of a running executor's store.
+func ReportProgress(store *records.Store, collection *ledger.Collection) (*wire.CollectionReport, error) {
+	if err := store.CheckComplete(uint64(collection.ID)); err != nil {
+		return nil, err
+	}
+	progress, err := ReadProgress(store, collection.ID)
 	// Before its first block, an added member has the state after the join block.
-	position = max(position, collection.GetGenesisPosition())
-	return &wire.CollectionReport{Collection: id, Height: height, Position: position, MinResumeHeight: base.GetBase().GetHeight()}, errors.Join(err, store.CheckComplete(id))
+	return &wire.CollectionReport{Collection: uint64(collection.ID), Height: progress.Height, Position: max(progress.Position, collection.GetGenesisPosition())}, err
 }
 
-// findMinResumeHeight returns CollectionReport.MinResumeHeight. The executor must be stopped.
+// ReportRestoreLimits sets the rest of report: the lowest checkpoint and the purges. Those also hold for an earlier copy of the store.
+func ReportRestoreLimits(store *records.Store, directory *ledger.Directory, collection *ledger.Collection, report *wire.CollectionReport) (err error) {
+	for {
+		base := store.GetBase(report.Collection)
+		if report.MinResumeHeight, err = findMinResumeHeight(store, directory, collection); err == nil {
+			err = reportPurges(store, collection, report)
+		}
+		// A running executor may have deleted the blocks meanwhile. That happens four times per retention.
+		if store.GetBase(report.Collection).GetHeight() == base.GetHeight() {
+			return err
+		}
+	}
+}
+
+// findMinResumeHeight returns CollectionReport.MinResumeHeight.
 // Discarding the blocks after that height or a later one does not raise the result.
 func findMinResumeHeight(store *records.Store, directory *ledger.Directory, collection *ledger.Collection) (uint64, error) {
 	ownBase, err := store.ReadBase(uint64(collection.ID))

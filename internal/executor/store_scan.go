@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"sort"
 
@@ -18,6 +19,9 @@ import (
 func ScanUnpurgedRecords(ctx context.Context, store *records.Store, collection, position uint64, visit func(key, value []byte) error) error {
 	progress, err := ReadProgress(store, ledger.CollectionID(collection))
 	if err != nil {
+		return err
+	}
+	if err := checkPositionNotLost(store, collection, progress.Height, position); err != nil {
 		return err
 	}
 	if position == 0 {
@@ -43,6 +47,24 @@ func ScanUnpurgedRecords(ctx context.Context, store *records.Store, collection, 
 		return visitErr == nil
 	})
 	return errors.Join(err, visitErr)
+}
+
+// checkPositionNotLost returns an error if a restart in the log of store has abandoned position. lastHeight is that of its last block, or zero.
+func checkPositionNotLost(store *records.Store, collection, lastHeight, position uint64) error {
+	encoded, found, err := store.GetBlockWithoutWrites(collection, lastHeight)
+	if err != nil || !found {
+		return err
+	}
+	var record wire.BlockRecord
+	var header wire.Header
+	var extension wire.HeaderExtension
+	if err := cmp.Or(record.UnmarshalVTUnsafe(encoded), header.UnmarshalVTUnsafe(record.Header)); err != nil || !ledger.DecodeFormat(header.FormatVersion).GetRules().HasRestarts {
+		return err
+	}
+	if err = extension.UnmarshalVTUnsafe(record.Header); err == nil && ledger.Restarts(extension.Restarts).IsLost(position) {
+		err = fmt.Errorf("it follows a restore that has abandoned position %d, so the backups are from before and after that restore", position)
+	}
+	return err
 }
 
 // findGenesisPosition returns a position after which store has exactly its genesis. lastHeight is that of its last block, or zero.

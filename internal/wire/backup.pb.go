@@ -293,9 +293,9 @@ type CollectionReport struct {
 	// The retention has deleted the blocks below this height, or may do so.
 	Horizon uint64 `protobuf:"varint,13,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// The lowest checkpoint from which any shard can execute again with this executor's store. The blocks after an earlier one may
-	// read versions that a base has deleted. A running executor considers only the collection's own base, and not its dependencies'.
+	// read versions that a base has deleted.
 	MinResumeHeight uint64 `protobuf:"varint,15,opt,name=min_resume_height,json=minResumeHeight,proto3" json:"min_resume_height,omitempty"`
-	// Only from a stopped executor: the purges in its blocks, latest first, up to a limit.
+	// The purges in an executor's blocks, latest first, up to a limit.
 	Purges []*PurgedKey `protobuf:"bytes,16,rep,name=purges,proto3" json:"purges,omitempty"`
 	// The position of the latest purge that the limit omits, or zero.
 	OmittedPurgePosition uint64 `protobuf:"varint,17,opt,name=omitted_purge_position,json=omittedPurgePosition,proto3" json:"omitted_purge_position,omitempty"`

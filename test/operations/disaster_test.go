@@ -31,6 +31,8 @@ type disaster struct {
 	// name is the directory of the backups, reports and updates.
 	name            string
 	lost, survivors []local.Node
+	// beforeStart, unless nil, runs once every node has the update with the restore.
+	beforeStart func()
 }
 
 func TestOperationsDisasterRecovery(t *testing.T) {
@@ -189,6 +191,9 @@ func (d *disaster) restoreNodes() {
 	}
 	for _, node := range nodes {
 		d.runCommand("node apply --config %s %s", node.GetConfigPath(), d.getPath(d.name, "updates", node.Name))
+	}
+	if d.beforeStart != nil {
+		d.beforeStart()
 	}
 	// Some nodes are killed while they apply their plans.
 	d.LaunchNodes(nodes...)

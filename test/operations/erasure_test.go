@@ -15,9 +15,11 @@ import (
 
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/bench/workload"
+	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/monitor"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/wire"
 	"pinegate.example/cordon/test/harness"
 )
 
@@ -75,6 +77,13 @@ func produceBlocks(t *testing.T, reader *client.Client, collection string) (stop
 	return cancel
 }
 
+// backUpCollection updates the directory "backup" from a node, and returns the collection's part of its report.
+func (c *consortium) backUpCollection(nodeName, collection string) *wire.CollectionReport {
+	c.runCommand("node backup --config %s --output %s", c.FindNode(nodeName).GetConfigPath(), c.getPath("backup"))
+	parts := require.Value(config.LoadStoreReport(c.getPath("backup", "report.json"))).Collections
+	return parts[slices.IndexFunc(parts, func(part *wire.CollectionReport) bool { return part.Name == collection })]
+}
+
 func TestOperationsPurge(t *testing.T) {
 	const shared, secret, otherValue = "maker+supplier", "diagnosis-of-the-patient", "a-record-that-stays"
 	// The load only reads the shared collection, since a retry after its short retention would get no receipt.
@@ -114,6 +123,13 @@ func TestOperationsPurge(t *testing.T) {
 		return err
 	})
 
+	harness.WaitUntil(t, func() error {
+		if report := c.backUpCollection("maker-s0-executor0", shared); len(report.Purges) != 1 || report.Purges[0].Position != purged.ID.Position {
+			return fmt.Errorf("the backup of a running executor has the purges %v, expected that of position %d", report.Purges, purged.ID.Position)
+		}
+		return nil
+	})
+
 	stopBlocks := produceBlocks(t, maker, shared)
 	waitForReport(t, c.Deployment, "the idle dependent", func(report monitor.Report) bool {
 		return strings.Contains(fmt.Sprint(report.Problems), "a checkpoint of supplier")
@@ -145,7 +161,9 @@ func TestOperationsPurge(t *testing.T) {
 
 	// Only an emptied executor and a restored one answer.
 	emptied, source := c.FindNode("maker-s0-executor2"), c.FindNode("maker-s0-executor0")
-	c.runCommand("node backup --config %s --output %s", source.GetConfigPath(), c.getPath("backup"))
+	if c.backUpCollection(source.Name, "maker").MinResumeHeight == 0 {
+		t.Error("the backup of a running executor lets the dependent resume from before its dependency's base")
+	}
 	for _, node := range []local.Node{killed, emptied} {
 		c.KillNodes(node)
 		if harness.EraseDisk(t, node.GetDataDirectory()); node == killed {

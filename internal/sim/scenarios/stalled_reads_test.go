@@ -105,7 +105,8 @@ func TestKnownBugIsolatedMemberReadsStalePosition(t *testing.T) {
 }
 
 // All disks of the cluster without the seat return to an earlier state, which exceeds the fault bounds.
-func TestKnownBugRestoredShardStopsOtherShards(t *testing.T) {
+// No answer could then be right. See journal/bugs/coupled-progress/restored-shard-stops-healthy-shards.md.
+func TestRestoredShardStopsOtherShardsAtTheFirstCrossShardTransaction(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t, 0, sim.NewTopology(2, 1, 0, 0, "a"))
 	collection := s.FindCollection("a")
@@ -128,12 +129,9 @@ func TestKnownBugRestoredShardStopsOtherShards(t *testing.T) {
 	s.runFor(5 * time.Second)
 	require.NoError(t, s.checkWriteLatency(1, collection, intact.Shard, time.Second))
 	keys := []workload.Key{workload.NewBalanceKey(s.findRecord(intact.Shard)), workload.NewBalanceKey(s.findRecord(lost.Shard))}
-	s.getClient(1).Submit(s.newArrival(workload.Get, collection, keys...))
+	crossRead := s.getClient(1).Submit(s.newArrival(workload.Get, collection, keys...))[0]
 	s.runFor(time.Second)
 	read := s.getClient(1).Submit(s.newArrival(workload.Get, collection, keys[0]))[0]
-	var violation error
-	if s.runFor(30 * time.Second); read.Receipt == nil {
-		violation = fmt.Errorf("a read of the intact shard %d has no receipt 30 s after a cross-shard read", intact.Shard)
-	}
-	require.ExpectFailure(t, violation, "has no receipt")
+	s.runFor(30 * time.Second)
+	s.requireTrue(crossRead.Receipt == nil && read.Receipt == nil, "a read after the lost write of shard %d has a receipt", lost.Shard)
 }

@@ -8,6 +8,9 @@ import (
 	"pinegate.example/cordon/internal/storage/kv"
 )
 
+// ErrIncomplete is the result of CheckComplete for a collection that lacks its genesis or a part of its history.
+var ErrIncomplete = errors.New("the executor lacks records that it has yet to import, or to fetch from its cluster")
+
 // CheckComplete returns an error if a collection lacks its genesis or a part of its history. Another Store may be using the backend.
 func (s *Store) CheckComplete(collection uint64) error {
 	_, hasGenesis, genesisErr := s.getMetadata(buildMetadataKey(metadataGenesisRoot, collection))
@@ -15,7 +18,7 @@ func (s *Store) CheckComplete(collection uint64) error {
 	if err := errors.Join(genesisErr, historyErr); err != nil || hasGenesis && history.Gap == nil || findBase(history) != nil {
 		return err
 	}
-	return errors.New("the executor lacks records that it has yet to fetch from its cluster")
+	return ErrIncomplete
 }
 
 // DiscardBlocksAfter removes the blocks above height, while no Store uses backend. It removes whole segments, which stay
