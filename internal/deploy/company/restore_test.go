@@ -21,6 +21,7 @@ type restoreInput struct {
 	// modifyReport may be nil. It returns false to omit the collection.
 	modifyReport func(role ledger.Role, report *wire.CollectionReport) bool
 	skippedNames []string
+	isSurvivor   bool
 }
 
 func (c ceremony) planRestore(d *Directory, input restoreInput) ([]*restoreplan.Plan, error) {
@@ -28,6 +29,7 @@ func (c ceremony) planRestore(d *Directory, input restoreInput) ([]*restoreplan.
 	cluster := ledger.ClusterID{Company: d.company.GetID()}
 	for _, node := range []ledger.NodeID{cluster.Orderer(0), cluster.Executor(0)} {
 		report := &wire.StoreReport{Node: uint32(node), AuthorityKey: d.company.Manifest.AuthorityKey, TimeNs: time.Now().Add(-input.age).UnixNano()}
+		report.IsSurvivor = input.isSurvivor
 		for _, collection := range require.Value(d.join()).Directory.Collections {
 			held := &wire.CollectionReport{Collection: uint64(collection.ID), Name: collection.Name}
 			if node.Role() == ledger.RoleOrderer && len(collection.Committee) == 1 {

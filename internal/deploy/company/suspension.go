@@ -12,15 +12,15 @@ import (
 
 // A restore can undo revocations and purges. If it may, the orderers refuse every earlier profile until the operator has repeated them.
 
-// suspendClientsIfNeeded suspends the clients if plans undo a known purge, or if every record of a revocation may be lost.
-// A directory from a backup lacks the later revocations, and only a surviving orderer has been sent them.
+// suspendClientsIfNeeded suspends the clients if plans undo a known purge, or if the directory is a copy. A copy lacks
+// the later revocations. A surviving orderer may have missed them too, and passes on the others only once its links are up.
 func (d *Directory) suspendClientsIfNeeded(plans []*restoreplan.Plan) error {
 	isOriginal, err := daemon.IsOriginalDirectory(d.path)
 	var cause string
 	switch {
 	case err != nil:
 		return err
-	case !isOriginal && !slices.ContainsFunc(plans, (*restoreplan.Plan).HasSurvivingOrderer):
+	case !isOriginal:
 		cause = `this directory may be a backup that lacks revocations. Compare "cordon client list" with your records, and revoke any missing client`
 	case slices.ContainsFunc(plans, (*restoreplan.Plan).HasLostPurges):
 		cause = "the restore undoes purges. Repeat them with a new profile"

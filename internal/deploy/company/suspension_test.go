@@ -30,15 +30,32 @@ func (c ceremony) requireSuspension(output string, expected bool) {
 	})
 }
 
+func (c ceremony) replaceIdentityWithCopy() {
+	path := filepath.Join(c.root, "a", daemon.IdentityFileName)
+	c.requireNoError(os.WriteFile(path+".copy", require.Value(os.ReadFile(path)), 0o600))
+	c.requireNoError(os.Rename(path+".copy", path))
+}
+
+// The survivor may have been down during a revocation.
+func TestRestoreFromCopiedDirectorySuspendsClientsDespiteSurvivingOrderer(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.replaceIdentityWithCopy()
+	c.runSteps("a", func(d *Directory) error {
+		options := RestoreOptions{UpdateOptions: UpdateOptions{OutputDirectory: filepath.Join(c.root, "restore")}, AcceptedLoss: "a:0"}
+		return d.WriteRestore(require.Value(c.planRestore(d, restoreInput{isSurvivor: true})), options)
+	})
+	c.requireSuspension("restore", true)
+}
+
 func TestRestoreFromCopiedDirectorySuspendsEarlierClients(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)
-	lost, identityPath := c.readConfig("a-s0-orderer0"), filepath.Join(c.root, "a", daemon.IdentityFileName)
+	lost := c.readConfig("a-s0-orderer0")
 	c.restoreOrderer("original", lost)
 	c.requireSuspension("original", false)
 
-	c.requireNoError(os.WriteFile(identityPath+".copy", require.Value(os.ReadFile(identityPath)), 0o600))
-	c.requireNoError(os.Rename(identityPath+".copy", identityPath))
+	c.replaceIdentityWithCopy()
 	c.restoreOrderer("copy", lost)
 	c.requireSuspension("copy", true)
 	c.requireNoError(c.writeUpdates("unconfirmed"))

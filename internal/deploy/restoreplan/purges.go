@@ -30,11 +30,6 @@ func (p *Plan) HasLostPurges() bool {
 	return false
 }
 
-// HasSurvivingOrderer reports whether an orderer still has its disk, and so the revocations that it was sent.
-func (p *Plan) HasSurvivingOrderer() bool {
-	return slices.ContainsFunc(p.orderers, func(s *source) bool { return s.isSurvivor })
-}
-
 // describeLostPurges returns indented lines about the purges that the plan may abandon.
 func (p *Plan) describeLostPurges() string {
 	if !p.HasLostPurges() {
