@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -173,7 +174,13 @@ func TestRenamedCollectionNeedsItsImportAgain(t *testing.T) {
 	}
 	c.requireNoError(c.runStep("a", rename))
 	c.requireError(c.runStep("a", c.propose), "import them again under its new name")
-	c.requireNoError(c.importRecord("a", "renamed", "100"))
+	c.runSteps("a", func(d *Directory) error {
+		err := c.importRecordInto(d, "renamed", "100")
+		if warnings := d.ListWarnings(); len(warnings) != 1 || !strings.Contains(warnings[0], "deleted the import") {
+			c.Errorf("the warnings are %q, expected one about the deleted import", warnings)
+		}
+		return err
+	})
 	c.requireNoError(c.runStep("a", c.propose))
 	if paths := c.listPaths("a/records-*"); len(paths) != 1 {
 		t.Errorf("the directory has the imports %q, expected one", paths)

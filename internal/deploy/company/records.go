@@ -87,6 +87,8 @@ func (d *Directory) removeUnusedImports(roots []ledger.Hash) error {
 	for _, path := range paths {
 		if unusedRoots, readErr := d.readGenesisRoots(path); readErr == nil && slices.Equal(unusedRoots, roots) {
 			err = errors.Join(err, os.RemoveAll(path))
+			d.warnings = append(d.warnings, "deleted the import of the same records for a collection that the consortium file no longer has; "+
+				"if you restore that collection, import them for it again")
 		}
 	}
 	return err

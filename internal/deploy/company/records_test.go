@@ -18,11 +18,13 @@ func (silentProgress) AddRead(int64)  {}
 func (silentProgress) FinishReading() {}
 
 func (c ceremony) importRecord(companies, collection, value string) error {
+	return c.runStep(companies, func(d *Directory) error { return c.importRecordInto(d, collection, value) })
+}
+
+func (c ceremony) importRecordInto(d *Directory, collection, value string) error {
 	source := genesis.Source{ReadPart: func(_ int, add func(key, value []byte) error) error { return add([]byte("stock"), []byte(value)) }}
-	return c.runStep(companies, func(d *Directory) error {
-		_, _, err := d.ImportRecords(c.Context(), collection, source, silentProgress{})
-		return err
-	})
+	_, _, err := d.ImportRecords(c.Context(), collection, source, silentProgress{})
+	return err
 }
 
 // findTable returns the first file of records in the artifact that matches pattern.
