@@ -36,6 +36,7 @@ type backupServer struct {
 	configPath string
 	// records is the store of an executor's current machine.
 	records *atomic.Pointer[records.Store]
+	erasure *erasureLimit
 	// reportDamage makes the node repair its store.
 	reportDamage func(cause error)
 }
@@ -54,9 +55,12 @@ func (s *backupServer) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 		err = errors.New("the executor has not opened its records yet")
 	}
 	if err == nil {
+		s.erasure.setLimit(&status.Status)
+		defer s.erasure.removeLimit()
+		stream := idleTimeoutStream{request.Body, writer}
 		err = c.useStoreCopy(s.store, &runningNode{&status.Status, s.records.Load()}, func(source backup.Source) error {
 			// After any other failure the stream is short, which its reader reports.
-			if err := backup.WriteStream(writer, request.Body, source); errors.Is(err, errDamagedStore) {
+			if err := backup.WriteStream(stream, stream, source); errors.Is(err, errDamagedStore) {
 				return err
 			}
 			return nil

@@ -53,6 +53,7 @@ type daemon struct {
 	records atomic.Pointer[records.Store]
 	// missingReserveBytes is what the repair reserve lacked after its last update.
 	missingReserveBytes atomic.Uint64
+	erasureLimit        erasureLimit
 }
 
 // Run runs a node until ctx is done, and then returns nil, or until the node
@@ -151,7 +152,7 @@ func (d *daemon) runWithStore(ctx context.Context) error {
 	}
 	hostContext, stopHost := context.WithCancelCause(ctx)
 	defer stopHost(nil)
-	backups := &backupServer{configPath: d.configPath, records: &d.records, reportDamage: stopHost}
+	backups := &backupServer{configPath: d.configPath, records: &d.records, erasure: &d.erasureLimit, reportDamage: stopHost}
 	err := os.RemoveAll(getStoreCopyPath(d.config.DataDirectory))
 	if err == nil && ledger.NodeID(d.config.Node).Role() == ledger.RoleExecutor {
 		if err = d.convertRecords(ctx); ctx.Err() != nil {

@@ -43,6 +43,10 @@ const (
 	mountPointFault = "mount-point"
 	// unprivilegedFault is a corruptReadFault in a process that does not run as root.
 	unprivilegedFault = "unprivileged"
+	// risingErasure is no fault. Each status reports a higher erased position than the previous one.
+	risingErasure = "rising-erasure"
+	// shortBackupTimeout is no fault.
+	shortBackupTimeout = "short-backup-timeout"
 	// immediateScrub is no fault.
 	immediateScrub = "immediate-scrub"
 	// scrubOnFullDisk is an immediateScrub without room for a second copy of the store.
@@ -68,6 +72,10 @@ func TestMain(m *testing.M) {
 	}
 	switch os.Getenv(faultVariable) {
 	case noFault:
+	case risingErasure:
+		options.NewMachine = newErasingMachine
+	case shortBackupTimeout:
+		daemon.ShortenBackupTimeout()
 	case scrubOnFullDisk:
 		daemon.AssumeFullDisk()
 		fallthrough

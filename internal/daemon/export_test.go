@@ -39,3 +39,6 @@ func AssumeMountPoints() { isMountPoint = func(string) bool { return true } }
 
 // AssumeFullDisk makes this process find no room for a second copy of a store.
 func AssumeFullDisk() { measureFreeBytes = func(string) (uint64, error) { return 0, nil } }
+
+// ShortenBackupTimeout makes this process end a backup that makes no progress for two seconds.
+func ShortenBackupTimeout() { backupIdleTimeout = 2 * time.Second }

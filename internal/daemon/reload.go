@@ -84,7 +84,7 @@ func (d *daemon) runHost(ctx context.Context, store kv.Store, adminHandlers map[
 			}
 			return machine, err
 		}, host.WithAdminHandlers(adminHandlers), host.WithOperatorHandlers(operatorHandlers), host.WithMissingReserveBytes(&d.missingReserveBytes),
-			host.WithBackupMarker(d.getBackupMarkerPath()))
+			host.WithBackupMarker(d.getBackupMarkerPath()), host.WithStatusCorrection(d.erasureLimit.applyLimit))
 		stopMachine()
 		d.configuration = <-next
 		if restart, isRequested := errors.AsType[*node.RestartError](err); isRequested {

@@ -34,6 +34,7 @@ type host struct {
 	adminHandlers, operatorHandlers map[string]http.Handler
 	missingReserveBytes             *atomic.Uint64
 	backupMarkerPath                string
+	correctStatus                   func(*node.Status)
 
 	inline      inlineJobs
 	idleWorkers []*worker
@@ -68,6 +69,11 @@ func WithMissingReserveBytes(byteCount *atomic.Uint64) Option {
 
 // WithBackupMarker exports the modification time of the file at path, unless that is empty, as the time of the last backup.
 func WithBackupMarker(path string) Option { return func(h *host) { h.backupMarkerPath = path } }
+
+// WithStatusCorrection passes each status of the machine to correctStatus, which knows what lies outside the machine.
+func WithStatusCorrection(correctStatus func(*node.Status)) Option {
+	return func(h *host) { h.correctStatus = correctStatus }
+}
 
 // Run runs the machine that newMachine returns until ctx is done, and then
 // returns nil, or until the machine calls Env.Fail, and then returns the cause.

@@ -53,6 +53,9 @@ func (h *host) getStatus() Status {
 		Time:              h.Now(),
 		Network:           h.network.GetStatistics(),
 	}
+	if h.correctStatus != nil {
+		h.correctStatus(&status.Status)
+	}
 	status.Network.DownPeers = slices.DeleteFunc(status.Network.DownPeers, func(peer string) bool { return slices.Contains(status.FormerPeers, peer) })
 	status.Ready = status.Ready && len(status.Network.LinkShortages) == 0
 	status.Misbehavior, status.MisbehaviorCount = h.listMisbehavior()
