@@ -34,9 +34,9 @@ func (m *member) isExempt(batch *ledger.Batch) bool {
 // isPostponed reports whether the pool holds e's body under an exemption, and has not started to verify it.
 func (e *entry) isPostponed() bool { return e.state == stateVerifying && len(e.verifiers) == 0 }
 
-// getPostponementTimeout scans the requests of all members' orderers, so a scan of the queue calls it once.
-func (p *pool) getPostponementTimeout() time.Duration {
-	return p.replica.GetLeaderTimeout()/2 + p.log.GetBlockInterval()
+// getPostponementTimeout takes Replica.GetLeaderTimeout, which scans the requests of all members' orderers. A scan of the queue calls that once.
+func (p *pool) getPostponementTimeout(leaderTimeout time.Duration) time.Duration {
+	return leaderTimeout/2 + p.log.GetBlockInterval()
 }
 
 // canPostpone reports whether this voter is exempt from verifying e, and has no need to propose or forward it yet.
@@ -49,7 +49,7 @@ func (p *pool) canPostpone(e *entry, timeout time.Duration) bool {
 
 // verifyPostponed starts to verify the entries that can no longer be postponed.
 func (p *pool) verifyPostponed() {
-	timeout := p.getPostponementTimeout()
+	timeout := p.getPostponementTimeout(p.replica.GetLeaderTimeout())
 	for _, e := range p.queue {
 		if e.isPostponed() && !p.canPostpone(e, timeout) {
 			e.verifiers = append(e.verifiers, e.account)

@@ -159,8 +159,8 @@ func (m *member) isLarge(summary *ledger.BatchSummary) bool {
 
 // hasExpired reports whether no later block can execute a submission of batch. The batch must also have waited
 // for ledger.MaxClockError since heldSince, so that a wrong clock drops nothing that could be ordered in time.
-func (m *member) hasExpired(batch *ledger.Batch, heldSince time.Time) bool {
-	earliest := m.env.Now().Add(-ledger.MaxClockError)
+func hasExpired(batch *ledger.Batch, heldSince, now time.Time) bool {
+	earliest := now.Add(-ledger.MaxClockError)
 	return heldSince.Before(earliest) && !batch.IsRecovery && !slices.ContainsFunc(batch.Submissions, func(each *ledger.Submission) bool {
 		return each.Envelope.Expiry >= earliest.Unix()
 	})

@@ -232,8 +232,9 @@ func (o *outbox) handleTimeout() {
 // dropExpired keeps remote batches, which occupy this origin's quota at its peers until they are ordered.
 func (o *outbox) dropExpired() {
 	var callbacks []func(height uint64)
+	now := o.env.Now()
 	o.queue = slices.DeleteFunc(o.queue, func(sent *sentBatch) bool {
-		if !o.hasExpired(sent.Batch, sent.sentAt) || o.isRemote(&sent.BatchSummary) {
+		if !hasExpired(sent.Batch, sent.sentAt, now) || o.isRemote(&sent.BatchSummary) {
 			return false
 		}
 		delete(o.sentByDigest, sent.Digest)

@@ -68,8 +68,9 @@ type pool struct {
 	distrustedAt   map[account]time.Time
 	watchTimer     node.Timer
 	readTimer      node.Timer
-	rechecks       timing.RecheckLimiter
-	inlineLimit    inlineLimit
+	// rechecks limits the calls of recheckReads, and watches those of watchLeader.
+	rechecks, watches timing.RecheckLimiter
+	inlineLimit       inlineLimit
 }
 
 func newPool(m *member, replica Replica) *pool {
@@ -113,7 +114,7 @@ func (p *pool) findBody(digest ledger.Hash) *ledger.Batch {
 // addOffer takes an offer's batches, and returns the digests in it that the pool lacks.
 func (p *pool) addOffer(received offer) (missingDigests []byte) {
 	isRelayed := received.fanout == wire.Fanout_FANOUT_FROM_RELAY && received.sender.Cluster() == p.Self.Cluster()
-	owner, ancestors := account{received.sender, isRelayed && p.isShared()}, p.getCommittedChain()
+	owner, scan := account{received.sender, isRelayed && p.isShared()}, p.newScan(p.getCommittedChain())
 	var added, unverified []*ledger.Batch
 	noteOffered := func(e *entry, isUrgent bool) {
 		e.isUrgent, e.mayBeUploading = e.isUrgent || isUrgent, e.mayBeUploading && !isUrgent
@@ -122,12 +123,12 @@ func (p *pool) addOffer(received offer) (missingDigests []byte) {
 			p.renewDeferral(e)
 		}
 		if e.state == stateDeferred && received.fanout == wire.Fanout_FANOUT_UNSPECIFIED {
-			p.countOfferer(e, received.sender)
+			p.countOfferer(e, received.sender, scan)
 		}
 		if e.state == stateDeferred && isUrgent && e.reads == nil {
-			p.updateState(e, ancestors)
+			p.updateState(e, scan)
 		}
-		if e.isPostponed() && p.canPostpone(e, p.getPostponementTimeout()) {
+		if e.isPostponed() && p.canPostpone(e, p.getPostponementTimeout(scan.getLeaderTimeout())) {
 			return
 		}
 		// The first sender's queue may be long, so each further sender's queue takes the batch too.
@@ -139,8 +140,8 @@ func (p *pool) addOffer(received offer) (missingDigests []byte) {
 		e := p.entryByDigest[batch.Digest]
 		if e == nil {
 			// An honest sender may be in another epoch or know other keys, so a failed check is not reported.
-			if !ancestors.isWorthKeeping(&batch.BatchSummary) || p.usageByAccount[owner].hasReached(senderQuota) ||
-				p.checkBody(batch, ancestors.tip) != nil || batch.OmitsStepsPrefix(ancestors.tip) {
+			if !scan.isWorthKeeping(&batch.BatchSummary) || p.usageByAccount[owner].hasReached(senderQuota) ||
+				p.checkBody(batch, scan.tip) != nil || batch.OmitsStepsPrefix(scan.tip) {
 				continue
 			}
 			e = &entry{BatchSummary: &batch.BatchSummary, body: batch, account: owner}
@@ -153,7 +154,7 @@ func (p *pool) addOffer(received offer) (missingDigests []byte) {
 				p.log.HandleBody(batch)
 			}
 			if received.sender == p.Self || batch.IsRecovery {
-				p.updateState(e, ancestors)
+				p.updateState(e, scan)
 			}
 			if received.sender == p.Self && e.state == stateOrderable {
 				p.timeBatch(e)
@@ -186,12 +187,12 @@ func (p *pool) isVerifying(batch *ledger.Batch) bool {
 }
 
 func (p *pool) applyVerdicts(_ account, batches []*ledger.Batch, verdicts []bool) {
-	forged := map[*entry]bool{}
+	forged, scan := map[*entry]bool{}, p.newScan(p.getCommittedChain())
 	for index, batch := range batches {
 		switch e := p.entryByDigest[batch.Digest]; {
 		case !p.isVerifying(batch):
 		case verdicts[index]:
-			p.updateState(e, p.getCommittedChain())
+			p.updateState(e, scan)
 		default:
 			forged[e] = true
 			if !e.account.isRelayed {
@@ -218,6 +219,7 @@ func (p *pool) addAvailability(sender ledger.NodeID, message *wire.Availability)
 	if p.verifyVotes(message.Votes, ancestors.tip) != nil {
 		return nil // While a key is replaced, honest orderers can differ about it.
 	}
+	scan := p.newScan(ancestors)
 	for _, received := range certificates {
 		complete := p.votes.addVotes(sender, received, ancestors)
 		if complete == nil {
@@ -232,7 +234,7 @@ func (p *pool) addAvailability(sender ledger.NodeID, message *wire.Availability)
 			e.isUrgent = true
 			p.renewDeferral(e)
 		}
-		p.updateState(e, ancestors)
+		p.updateState(e, scan)
 	}
 	p.advance()
 	return nil
@@ -249,19 +251,19 @@ func (p *pool) insert(e *entry) {
 }
 
 // updateState sets the state of a verified entry.
-func (p *pool) updateState(e *entry, ancestors chain) {
+func (p *pool) updateState(e *entry, scan *readScan) {
 	if e.state == stateVerifying && e.body != nil && !p.isExempt(e.body) {
 		p.log.HandleBody(e.body)
 	}
 	state := stateDeferred
-	if p.canOrder(e, ancestors) && p.holdsMinimums(e) && p.areReadsOrderable(e, ancestors.tip) {
+	if p.canOrder(e, scan.chain) && p.holdsMinimums(e) && p.areReadsOrderable(e, scan) {
 		state = stateOrderable
 	}
 	if state == e.state {
 		return
 	}
-	e.state, e.since, e.isForwarded = state, p.env.Now(), false
-	if state == stateOrderable && p.log.GetLeader() == p.Self {
+	e.state, e.since, e.isForwarded = state, scan.now, false
+	if state == stateOrderable && scan.leader == p.Self {
 		p.log.NoteOrderable(e.TransactionCount)
 	}
 }
@@ -284,14 +286,14 @@ func (p *pool) canIgnoreMinimum(e *entry, minimum ledger.Minimum) bool {
 }
 
 // countOfferer takes an orderer that claims to find e orderable.
-func (p *pool) countOfferer(e *entry, offerer ledger.NodeID) {
+func (p *pool) countOfferer(e *entry, offerer ledger.NodeID, scan *readScan) {
 	if e.offerers == nil {
 		e.offerers = map[ledger.ClusterID]uint32{}
 	}
 	e.offerers[offerer.Cluster()] |= 1 << offerer.Index()
 	if bits.OnesCount32(e.offerers[offerer.Cluster()]) > p.Directory.OrdererFaults {
 		e.hasHonestOfferer = true
-		p.updateState(e, p.getCommittedChain())
+		p.updateState(e, scan)
 	}
 }
 
@@ -329,9 +331,10 @@ func (p *pool) noteCommitted(header *ledger.Header, batchCount int) {
 	if header.EndsEpoch() {
 		return
 	}
+	scan := p.newScan(ancestors)
 	for _, e := range p.queue {
 		if e.state != stateVerifying {
-			p.updateState(e, ancestors)
+			p.updateState(e, scan)
 		}
 		// The leader may have only the votes that this voter forwarded.
 		if e.certificate != nil && p.votes.removeInvalidVotes(e.certificate, ancestors) {

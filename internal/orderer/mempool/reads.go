@@ -7,7 +7,6 @@ import (
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
-	"pinegate.example/cordon/internal/timing"
 )
 
 // From format 3, a batch reads each dependency for which it has a minimum. It is orderable only
@@ -24,8 +23,8 @@ type ReadGate interface {
 	FindExecutableRange(read ledger.DependencyRead) (executable ledger.HeightRange, found bool)
 	// GetFreshHeight returns the lowest height of dependency that this voter now accepts.
 	GetFreshHeight(dependency ledger.CollectionID) uint64
-	// FixFreshHeights sets read.FreshHeights to the members' current bounds. Their voters must hold its batch.
-	FixFreshHeights(read *ledger.DependencyRead)
+	// ListFreshHeights returns the lowest height of dependency that each member now accepts, if it has announced one.
+	ListFreshHeights(dependency ledger.CollectionID) map[ledger.CompanyID]uint64
 	// NoteOverdueRead takes a read of one of this orderer's batches, each time that the batch is overdue.
 	NoteOverdueRead(read ledger.DependencyRead, lagTimeout time.Duration)
 	// NoteOrderedRead takes such a read when the batch is delivered.
@@ -55,59 +54,59 @@ func hasReads(summary *ledger.BatchSummary, tip *ledger.Header) bool {
 }
 
 // areReadsOrderable takes an entry whose minimums this voter holds.
-func (p *pool) areReadsOrderable(e *entry, tip *ledger.Header) bool {
-	if !hasReads(e.BatchSummary, tip) {
+func (p *pool) areReadsOrderable(e *entry, scan *readScan) bool {
+	if !hasReads(e.BatchSummary, scan.tip) {
 		return true
 	}
 	node.StartTimer(p.readTimer, readCheckPeriod)
 	if e.state != stateOrderable {
-		return p.needsAnnouncements(e) && p.checkReads(e, tip)
+		return p.needsAnnouncements(e, scan) && p.checkReads(e, scan)
 	}
 	// Announcements can expire between two checks. If that restarted the leader's timeout, it could censor the batch.
-	return p.checkReads(e, tip) || timing.GetRemaining(p.replica.GetLeaderTimeout()/2, e.blockedSince, p.env.Now()) > 0
+	return p.checkReads(e, scan) || !scan.hasElapsed(scan.getLeaderTimeout()/2, e.blockedSince)
 }
 
 // needsAnnouncements is false while the leader is likely to order e soon. That saves the other voters their requests.
-func (p *pool) needsAnnouncements(e *entry) bool {
-	leader := p.log.GetLeader()
-	return leader == p.Self || e.isUrgent || p.env.IsLinkDown(leader) ||
-		timing.GetRemaining(p.getPostponementTimeout(), e.arrivedAt, p.env.Now()) == 0
+func (p *pool) needsAnnouncements(e *entry, scan *readScan) bool {
+	return scan.leader == p.Self || e.isUrgent || p.env.IsLinkDown(scan.leader) ||
+		scan.hasElapsed(p.getPostponementTimeout(scan.getLeaderTimeout()), e.arrivedAt)
 }
 
-// checkReads reports whether the reads of e are executable in a child of tip.
-func (p *pool) checkReads(e *entry, tip *ledger.Header) bool {
-	gate, isExecutable := p.log.GetReadGate(), true
+// checkReads reports whether the reads of e are executable in a child of scan.tip.
+func (p *pool) checkReads(e *entry, scan *readScan) bool {
 	for _, minimum := range e.Minimums {
 		isListed := slices.ContainsFunc(e.reads, func(read checkedRead) bool { return read.Dependency == minimum.Collection })
-		if !isListed && slices.Contains(tip.Dependencies, minimum.Collection) {
-			e.reads = append(e.reads, checkedRead{DependencyRead: gate.NewRead(minimum.Collection, e.BatchSummary)})
+		if !isListed && slices.Contains(scan.tip.Dependencies, minimum.Collection) {
+			e.reads = append(e.reads, checkedRead{DependencyRead: p.log.GetReadGate().NewRead(minimum.Collection, e.BatchSummary)})
 		}
 	}
+	isExecutable := true
 	for index := range e.reads {
 		var found bool
-		p.updateReadBounds(e, &e.reads[index].DependencyRead, tip)
-		e.reads[index].executable, found = gate.FindExecutableRange(e.reads[index].DependencyRead)
+		read := &e.reads[index]
+		p.updateReadBounds(e, &read.DependencyRead, scan)
+		read.executable, found = scan.findExecutableRange(&read.DependencyRead)
 		isExecutable = isExecutable && found
 	}
 	if isExecutable {
 		e.blockedSince = time.Time{}
 	} else if e.blockedSince.IsZero() {
-		e.blockedSince = p.env.Now()
+		e.blockedSince = scan.now
 	}
 	if !isExecutable && e.waitingSince.IsZero() {
-		e.waitingSince = p.env.Now()
+		e.waitingSince = scan.now
 	}
 	return isExecutable
 }
 
-func (p *pool) canSelectReads(e *entry, tip *ledger.Header, allowsReads bool) bool {
-	return len(e.Minimums) == 0 || allowsReads && (!hasReads(e.BatchSummary, tip) || p.checkReads(e, tip))
+func (p *pool) canSelectReads(e *entry, scan *readScan, allowsReads bool) bool {
+	return len(e.Minimums) == 0 || allowsReads && (!hasReads(e.BatchSummary, scan.tip) || p.checkReads(e, scan))
 }
 
 // recheckReads updates the states of the entries that wait for announcements, or of all that have reads.
 // It also repeats lost requests.
 func (p *pool) recheckReads(includesExecutable bool) {
-	ancestors, isAnyUnblocked := p.getCommittedChain(), false
+	scan, isAnyUnblocked := p.newScan(p.getCommittedChain()), false
 	checkedCount := 0
 	for _, e := range p.queue {
 		isBlocked := e.state == stateDeferred || !e.blockedSince.IsZero()
@@ -115,9 +114,13 @@ func (p *pool) recheckReads(includesExecutable bool) {
 			continue
 		}
 		checkedCount++
-		p.updateState(e, ancestors)
+		// The other conditions of updateState cost more, and cannot make an entry with a blocked read orderable.
+		if e.state == stateDeferred && !e.blockedSince.IsZero() && !p.areReadsOrderable(e, scan) {
+			continue
+		}
+		p.updateState(e, scan)
 		// An uncommitted block can have started format 3, in which case only a selection checks the reads.
-		isAnyUnblocked = isAnyUnblocked || isBlocked && e.state == stateOrderable && (e.blockedSince.IsZero() || !hasReads(e.BatchSummary, ancestors.tip))
+		isAnyUnblocked = isAnyUnblocked || isBlocked && e.state == stateOrderable && (e.blockedSince.IsZero() || !hasReads(e.BatchSummary, scan.tip))
 	}
 	p.rechecks.NoteRecheck(checkedCount, p.env.Now())
 	if includesExecutable {

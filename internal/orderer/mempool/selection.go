@@ -56,11 +56,11 @@ func (p *pool) selectEntries(ancestors chain, allowsReads bool) (selected []*ent
 		bytesAhead int
 	}
 	var candidates []candidate
-	bytesByAccount := map[account]int{}
+	bytesByAccount, scan := map[account]int{}, p.newScan(ancestors)
 	for _, e := range p.queue {
 		// The origin of an early copy offers it again once every member has it.
-		isInTransit := e.isEarlyCopy && timing.GetRemaining(uploadGracePeriod, e.arrivedAt, p.env.Now()) > 0
-		if e.state == stateOrderable && !isInTransit && p.canOrder(e, ancestors) && p.canSelectReads(e, ancestors.tip, allowsReads) {
+		isInTransit := e.isEarlyCopy && timing.GetRemaining(uploadGracePeriod, e.arrivedAt, scan.now) > 0
+		if e.state == stateOrderable && !isInTransit && p.canOrder(e, ancestors) && p.canSelectReads(e, scan, allowsReads) {
 			candidates = append(candidates, candidate{e, bytesByAccount[e.account]})
 			bytesByAccount[e.account] += computeBlockShare(e.BatchSummary)
 		}

@@ -65,18 +65,15 @@ func (p *pool) findArrivalHeights(summaries []*ledger.BatchSummary) map[ledger.C
 	return heights
 }
 
-// updateReadBounds sets what a child of tip permits a read of e.
-func (p *pool) updateReadBounds(e *entry, read *ledger.DependencyRead, tip *ledger.Header) {
-	hasPassed := func(delay time.Duration, start time.Time) bool {
-		return !start.IsZero() && timing.GetRemaining(delay, start, p.env.Now()) == 0
+// updateReadBounds sets what a child of scan.tip permits a read of e.
+func (p *pool) updateReadBounds(e *entry, read *ledger.DependencyRead, scan *readScan) {
+	isLeader, canFixBounds := scan.leader == p.Self, scan.tip.GetRules().MeasuresFreshnessAtArrival
+	hasWaited := !isLeader && scan.hasElapsed(voterDelay, e.waitingSince)
+	if canFixBounds && (hasWaited || scan.hasElapsed(offerTransferTime, e.firstOfferedAt)) {
+		scan.fixFreshHeights(read)
 	}
-	isLeader, canFixBounds := p.log.GetLeader() == p.Self, tip.GetRules().MeasuresFreshnessAtArrival
-	hasWaited := !isLeader && hasPassed(voterDelay, e.waitingSince)
-	if canFixBounds && (hasWaited || hasPassed(offerTransferTime, e.firstOfferedAt)) {
-		p.log.GetReadGate().FixFreshHeights(read)
-	}
-	if index, found := tip.FindDependency(read.Dependency); found {
-		read.ParentHeight = tip.DependencyHeights[index]
+	if index, found := scan.tip.FindDependency(read.Dependency); found {
+		read.ParentHeight = scan.tip.DependencyHeights[index]
 	}
 	switch read.LateHeight = 0; {
 	case !isLeader && !hasWaited:

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/timing"
 )
 
@@ -49,10 +48,19 @@ func (p *pool) advance() {
 		return e.state == stateOrderable && e.isUrgent && !e.isForwarded
 	})
 	if isAnyUrgent || p.env.IsLinkDown(leader) {
-		p.watchLeader()
+		p.watchLeaderSoon()
 	}
 	p.scheduleWatch()
 	p.replica.Advance()
+}
+
+// watchLeaderSoon bounds the rate at which arriving batches cause a scan of a long queue.
+func (p *pool) watchLeaderSoon() {
+	if delay := p.watches.GetDelay(p.env.Now()); delay > 0 {
+		p.watchTimer.Reset(delay)
+	} else {
+		p.watchLeader()
+	}
 }
 
 // extendTimeouts runs after a block that may have had no room for another batch.
@@ -94,8 +102,8 @@ func (p *pool) handleNewLeader() {
 }
 
 func (p *pool) scheduleWatch() {
-	if len(p.queue) > 0 {
-		node.StartTimer(p.watchTimer, p.replica.GetLeaderTimeout()/4)
+	if len(p.queue) > 0 && !p.watchTimer.IsRunning() {
+		p.watchTimer.Reset(p.replica.GetLeaderTimeout() / 4)
 	}
 }
 
@@ -106,9 +114,10 @@ func (p *pool) watchLeader() {
 	timeout := p.replica.GetLeaderTimeout() + p.log.GetBlockInterval()
 	p.removeIf(func(e *entry) bool {
 		return e.state == stateDeferred && timing.GetRemaining(DeferralTimeout, e.since, now) == 0 ||
-			e.body != nil && p.hasExpired(e.body, e.arrivedAt)
+			e.body != nil && hasExpired(e.body, e.arrivedAt, now)
 	})
 	p.verifyPostponed()
+	p.watches.NoteRecheck(len(p.queue), now)
 	shouldComplain := p.hasOrderable() && p.env.IsLinkDown(leader)
 	var due, evidence []*entry
 	var watched usage

@@ -48,3 +48,30 @@ func TestUrgentBatchComputesTimeoutOncePerScan(t *testing.T) {
 		t.Errorf("an urgent batch computes the timeout %d times with %d postponed entries, and %d times with one", longCount, postponedCount, shortCount)
 	}
 }
+
+// Each scan forwards the batches that have become urgent since the previous one.
+func TestUrgentBatchesScanLongQueueAtBoundedRate(t *testing.T) {
+	const blockedCount, urgentCount, maxScanCount = 150, 100, 20
+	v := newTestVoter("maker")
+	v.leader, v.ciphertextBytes, v.network.MaxJobDelay = v.Self.Cluster().Orderer(2), 64, time.Millisecond
+	for _, peer := range v.Directory.ListOrderers(v.Self.Cluster())[1:] {
+		v.network.AddHost(peer, new(simnet.Script).Build)
+	}
+	scanCount, forwardedCount := 0, 0
+	v.network.OnSend = func(_ *simnet.Host, to ledger.NodeID, message *wire.Message) {
+		if batches := message.GetBatches().GetBatches(); to == v.leader && len(batches) > 0 {
+			scanCount, forwardedCount = scanCount+1, forwardedCount+len(batches)
+		}
+	}
+	for range blockedCount {
+		batch := v.buildBatch(v.Self.Cluster(), 0, &wire.MinimumPosition{Collection: uint64(v.tip.Dependencies[0])})
+		v.receiveBatches(t, batch.Origin, 0, batch)
+	}
+	for range urgentCount {
+		batch := v.buildBatch(v.Self.Cluster(), 0)
+		v.receiveBatches(t, batch.Origin, 0, batch)
+	}
+	if v.network.RunFor(100 * time.Millisecond); forwardedCount != urgentCount || scanCount > maxScanCount {
+		t.Errorf("%d scans forwarded %d batches, expected at most %d scans for %d", scanCount, forwardedCount, maxScanCount, urgentCount)
+	}
+}

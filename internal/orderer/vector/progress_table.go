@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/timing"
 )
 
@@ -197,9 +198,8 @@ func (t *progressTable) addWaitingGate(gate *ReadGate) {
 }
 
 func (t *progressTable) notifyGates() {
-	gates := t.waitingGates
-	t.waitingGates = nil
-	for _, gate := range gates {
-		gate.handleProgress()
+	for _, gate := range t.waitingGates {
+		node.StartTimer(gate.progressTimer, 0)
 	}
+	t.waitingGates = nil
 }

@@ -27,12 +27,14 @@ type ReadGate struct {
 	probes     []*stallProbe
 	// probeTimer runs the evaluations that probeEvaluationPeriod has postponed.
 	probeTimer node.Timer
+	// progressTimer runs handleProgress once for all announcements of one turn of the event loop.
+	progressTimer node.Timer
 }
 
 // NewReadGate returns the gate of collection.
 func NewReadGate(announcer *Announcer, collection *ledger.Collection, log ReaderLog) *ReadGate {
 	g := &ReadGate{Announcer: announcer, collection: collection, log: log}
-	g.probeTimer = g.env.NewTimer(g.handleProgress)
+	g.probeTimer, g.progressTimer = g.env.NewTimer(g.handleProgress), g.env.NewTimer(g.handleProgress)
 	return g
 }
 
@@ -55,21 +57,19 @@ func (g *ReadGate) GetFreshHeight(dependency ledger.CollectionID) uint64 {
 	return g.frontiers.GetFreshHeight(dependency, g.env.Now())
 }
 
-// FixFreshHeights adds the members that have announced their bounds to read.FreshHeights. Their voters must hold its batch.
-func (g *ReadGate) FixFreshHeights(read *ledger.DependencyRead) {
-	table := g.findTable(read.Dependency)
-	if read.FreshHeights == nil {
-		read.FreshHeights = map[ledger.CompanyID]uint64{}
+// ListFreshHeights returns the lowest height of dependency that each member now accepts, if it has announced one.
+func (g *ReadGate) ListFreshHeights(dependency ledger.CollectionID) map[ledger.CompanyID]uint64 {
+	heights, table := map[ledger.CompanyID]uint64{}, g.findTable(dependency)
+	if table == nil {
+		return heights
 	}
+	table.updateOwnAnnouncement(g.env.Now(), false)
 	for _, company := range g.log.GetCommittee().Members {
-		if _, isFixed := read.FreshHeights[company]; isFixed || table == nil {
-			continue
-		}
-		table.updateOwnAnnouncement(g.env.Now(), false)
 		if accepted, isKnown := g.findAcceptedRange(table, company); isKnown {
-			read.FreshHeights[company] = accepted.Low
+			heights[company] = accepted.Low
 		}
 	}
+	return heights
 }
 
 // ReportReadDemand tells this company's orderers that a read waits for a minimum in a known dependency, so that its standbys fetch blocks.

@@ -1,0 +1,114 @@
+package mempool
+
+import (
+	"maps"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/timing"
+)
+
+// readScan is one pass over entries of the pool, during which the clock and the announcements count as constant.
+// It asks the gate about each class of reads instead of each read. An overload makes reads wait, so an evaluation
+// for each waiting read would keep the orderer overloaded after the load has ended.
+type readScan struct {
+	chain
+	pool   *pool
+	now    time.Time
+	leader ledger.NodeID
+	// The remaining fields are computed at their first use.
+	leaderTimeout time.Duration
+	classes       map[readClass]*classResult
+	freshHeights  map[ledger.CollectionID]map[ledger.CompanyID]uint64
+}
+
+// readClass identifies the reads that wait for the same clusters. They become executable in the order of their arrival.
+type readClass struct {
+	dependency ledger.CollectionID
+	submitter  ledger.CompanyID
+	section    int
+}
+
+// classResult is what a scan has learned from the gate about one class.
+type classResult struct {
+	// blocked is not executable, and so neither is a read that arrived later.
+	blocked *ledger.DependencyRead
+	// If hasFreshRange, freshRange is executable and fresh, whenever a read has arrived.
+	hasFreshRange   bool
+	freshRange      ledger.HeightRange
+	executableCount int
+}
+
+func (p *pool) newScan(ancestors chain) *readScan {
+	return &readScan{chain: ancestors, pool: p, now: p.env.Now(), leader: p.log.GetLeader()}
+}
+
+// hasElapsed reports whether start is set, and at least delay before the scan.
+func (s *readScan) hasElapsed(delay time.Duration, start time.Time) bool {
+	return !start.IsZero() && timing.GetRemaining(delay, start, s.now) == 0
+}
+
+func (s *readScan) getLeaderTimeout() time.Duration {
+	if s.leaderTimeout == 0 {
+		s.leaderTimeout = s.pool.replica.GetLeaderTimeout()
+	}
+	return s.leaderTimeout
+}
+
+func (s *readScan) getClassResult(read *ledger.DependencyRead) *classResult {
+	class := readClass{read.Dependency, read.Submitter, read.Section}
+	result := s.classes[class]
+	if result == nil {
+		if s.classes == nil {
+			s.classes = map[readClass]*classResult{}
+		}
+		result = &classResult{}
+		s.classes[class] = result
+	}
+	return result
+}
+
+// findExecutableRange returns a subset of ReadGate.FindExecutableRange.
+func (s *readScan) findExecutableRange(read *ledger.DependencyRead) (executable ledger.HeightRange, found bool) {
+	gate, result := s.pool.log.GetReadGate(), s.getClassResult(read)
+	if blocked := result.blocked; blocked != nil && read.MinHeight >= blocked.MinHeight && len(read.FreshHeights) <= len(blocked.FreshHeights) {
+		return ledger.HeightRange{}, false
+	}
+	if result.executableCount == 1 {
+		result.executableCount++
+		result.freshRange, result.hasFreshRange = gate.FindExecutableRange(
+			ledger.DependencyRead{Dependency: read.Dependency, Submitter: read.Submitter, Section: read.Section})
+	}
+	if result.hasFreshRange && read.MinHeight <= result.freshRange.High {
+		return ledger.HeightRange{Low: max(result.freshRange.Low, read.MinHeight), High: result.freshRange.High}, true
+	}
+	if executable, found = gate.FindExecutableRange(*read); found {
+		result.executableCount++
+	} else {
+		result.blocked = read
+	}
+	return executable, found
+}
+
+// fixFreshHeights adds the members that have announced their bounds to read.FreshHeights. Their voters must hold its batch.
+func (s *readScan) fixFreshHeights(read *ledger.DependencyRead) {
+	if len(read.FreshHeights) == len(s.pool.log.GetCommittee().Members) {
+		return
+	}
+	announced := s.freshHeights[read.Dependency]
+	if announced == nil {
+		if s.freshHeights == nil {
+			s.freshHeights = map[ledger.CollectionID]map[ledger.CompanyID]uint64{}
+		}
+		announced = s.pool.log.GetReadGate().ListFreshHeights(read.Dependency)
+		s.freshHeights[read.Dependency] = announced
+	}
+	// Reads share these maps, so none is modified.
+	if len(read.FreshHeights) == 0 {
+		read.FreshHeights = announced
+	} else if len(announced) > len(read.FreshHeights) {
+		merged := maps.Clone(announced)
+		maps.Copy(merged, read.FreshHeights)
+		read.FreshHeights = merged
+	}
+}
