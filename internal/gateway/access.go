@@ -107,7 +107,7 @@ func (g *gateway) authenticateToken(ctx context.Context, authorization string) (
 func (g *gateway) watchAccess(ctx context.Context, from *caller, authorization string) *problem {
 	var expired <-chan time.Time
 	if !from.expiry.IsZero() {
-		expired = time.After(time.Until(from.expiry) + expiryGracePeriod)
+		expired = time.After(time.Until(from.expiry.Add(expiryGracePeriod)))
 	}
 	for current := from; ; {
 		select {

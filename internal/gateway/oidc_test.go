@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"fmt"
 	"net/http"
@@ -27,8 +28,10 @@ const testIssuer = "https://provider.test"
 // testProvider is the default HTTP transport during a test. A key is identified by one letter.
 type testProvider struct {
 	// keyIDs is nil during an outage.
-	keyIDs  atomic.Pointer[string]
-	gateway *gateway
+	keyIDs atomic.Pointer[string]
+	// pathPrefix precedes the path of the keys, unless it is nil.
+	pathPrefix atomic.Pointer[string]
+	gateway    *gateway
 }
 
 func deriveProviderKey(keyID rune) ed25519.PrivateKey {
@@ -45,7 +48,13 @@ func (p *testProvider) RoundTrip(request *http.Request) (*http.Response, error) 
 		handler.PublicKeys = append(handler.PublicKeys, oidctest.PublicKey{PublicKey: deriveProviderKey(keyID).Public(), KeyID: string(keyID), Algorithm: oidc.EdDSA})
 	}
 	handler.SetIssuer(testIssuer)
-	handler.ServeHTTP(recorder, request)
+	if prefix := p.pathPrefix.Load(); prefix == nil {
+		handler.ServeHTTP(recorder, request)
+	} else if strings.HasPrefix(request.URL.Path, "/.well-known/") {
+		_, _ = fmt.Fprintf(recorder, `{"issuer":%q,"jwks_uri":%q,"id_token_signing_alg_values_supported":[%q]}`, testIssuer, testIssuer+*prefix+"/keys", oidc.EdDSA)
+	} else {
+		http.StripPrefix(*prefix, handler).ServeHTTP(recorder, request)
+	}
 	return recorder.Result(), nil
 }
 
@@ -124,6 +133,28 @@ func TestProviderOutageCannotHideAWithdrawal(t *testing.T) {
 		provider.keyIDs.Store(new("a"))
 		time.Sleep(2 * time.Second)
 		requireStatus(token, http.StatusOK)
+	})
+}
+
+func TestGatewayFollowsMovedProviderKeys(t *testing.T) {
+	runWithProvider(t, func(_ *testing.T, provider *testProvider, requireStatus func(string, int) *caller) {
+		provider.keyIDs.Store(new("a"))
+		token := signTestToken('a', 0)
+		requireStatus(token, http.StatusOK)
+		provider.pathPrefix.Store(new("/v2"))
+		time.Sleep(time.Minute)
+		requireStatus(token, http.StatusOK)
+	})
+}
+
+func TestJWTWithDistantExpiryEndsNoRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		from := &caller{revoked: t.Context(), expiry: time.Date(9999, 12, 31, 0, 0, 0, 0, time.UTC)}
+		if denial := newGateway(t.Context(), time.Minute).watchAccess(ctx, from, ""); denial != nil {
+			t.Errorf("the request ended with %v", denial)
+		}
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,7 +41,7 @@ type providerKey struct {
 type providerKeys struct {
 	ctx      context.Context
 	settings *oidcSettings
-	// keys is indexed by each key's JSON. The map is immutable.
+	// keys is indexed by each key's JSON and its verifier's algorithms. The map is immutable.
 	keys atomic.Pointer[map[string]*providerKey]
 
 	mutex    sync.Mutex
@@ -95,17 +96,17 @@ func (p *providerKeys) refreshKeys() error {
 	return p.fetchErr
 }
 
+// fetchKeys repeats the discovery, since the provider may move its keys or change its algorithms.
 func (p *providerKeys) fetchKeys() (keys []crypto.PublicKey, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), providerTimeout)
 	defer cancel()
-	if p.metadata.KeysURL == "" {
-		provider, err := oidc.NewProvider(ctx, p.settings.issuer)
-		if err == nil {
-			err = provider.Claims(&p.metadata)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("the discovery of the identity provider has failed: %w", err)
-		}
+	provider, err := oidc.NewProvider(ctx, p.settings.issuer)
+	if err == nil {
+		p.metadata = providerMetadata{}
+		err = provider.Claims(&p.metadata)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the discovery of the identity provider has failed: %w", err)
 	}
 	var keySet struct{ Keys []json.RawMessage }
 	if err := fetchJSON(ctx, p.metadata.KeysURL, &keySet); err != nil {
@@ -143,16 +144,17 @@ func (p *providerKeys) replaceKeys(published []crypto.PublicKey) {
 	config := &oidc.Config{ClientID: p.settings.audience, SupportedSigningAlgs: p.metadata.Algorithms}
 	for _, publicKey := range published {
 		encoded, _ := jose.JSONWebKey{Key: publicKey}.MarshalJSON() // The library encodes every key that it has decoded.
-		key := cmp.Or(next[string(encoded)], previous[string(encoded)])
+		identity := fmt.Sprint(string(encoded), slices.Sorted(slices.Values(p.metadata.Algorithms)))
+		key := cmp.Or(next[identity], previous[identity])
 		if key == nil {
 			key = &providerKey{verifier: oidc.NewVerifier(p.settings.issuer, &oidc.StaticKeySet{PublicKeys: []crypto.PublicKey{publicKey}}, config)}
 			key.revoked, key.revoke = context.WithCancel(p.ctx)
 		}
-		next[string(encoded)] = key
+		next[identity] = key
 	}
 	p.keys.Store(&next)
-	for encoded, key := range previous {
-		if next[encoded] == nil {
+	for identity, key := range previous {
+		if next[identity] == nil {
 			key.revoke()
 		}
 	}
