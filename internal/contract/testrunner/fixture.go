@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -33,14 +34,14 @@ type fixture struct {
 	result       *Result
 	records      map[recordKey]string
 	position     uint64
-	// ownName is the collection of the last call. Each of its records is stored both under that name and under the empty one.
-	ownName string
+	// ownNames are the empty name and the collection of every call so far. They share their records, which are stored under each.
+	ownNames []string
 }
 
 type builtinFunc = func(*starlark.Thread, *starlark.Builtin, starlark.Tuple, []starlark.Tuple) (starlark.Value, error)
 
 func newFixture(contractName string, program *script.Program, result *Result) starlark.Value {
-	f := &fixture{contractName: contractName, program: program, result: result, records: make(map[recordKey]string)}
+	f := &fixture{contractName: contractName, program: program, result: result, records: make(map[recordKey]string), ownNames: []string{""}}
 	members := make(starlark.StringDict)
 	for name, run := range map[string]builtinFunc{
 		"call": f.callContract, "expect_refusal": f.callContract, "expect_failure": f.callContract,
@@ -122,11 +123,11 @@ func (f *fixture) putRecord(thread *starlark.Thread, b *starlark.Builtin, positi
 	return starlark.None, err
 }
 
-// storeRecord writes or deletes the record with key, under both names if it is in the contract's own collection.
+// storeRecord writes or deletes the record with key, under all of ownNames if it is in the contract's own collection.
 func (f *fixture) storeRecord(key recordKey, text string, exists bool) {
 	names := []string{key.collection}
-	if key.channel == "" && (key.collection == "" || key.collection == f.ownName) {
-		names = []string{"", f.ownName}
+	if key.channel == "" && slices.Contains(f.ownNames, key.collection) {
+		names = f.ownNames
 	}
 	for _, key.collection = range names {
 		if delete(f.records, key); exists {
@@ -135,12 +136,12 @@ func (f *fixture) storeRecord(key recordKey, text string, exists bool) {
 	}
 }
 
-// setOwnName makes the records under name and those under the empty name one collection. The former take precedence.
-func (f *fixture) setOwnName(name string) {
-	if name == f.ownName {
+// addOwnName makes the records under name and those under the empty name one collection. The former take precedence.
+func (f *fixture) addOwnName(name string) {
+	if slices.Contains(f.ownNames, name) {
 		return
 	}
-	f.ownName = name
+	f.ownNames = append(f.ownNames, name)
 	for _, collection := range []string{name, ""} {
 		for key, text := range maps.Clone(f.records) {
 			if key.collection == collection {
@@ -195,7 +196,7 @@ func (f *fixture) callContract(thread *starlark.Thread, b *starlark.Builtin, pos
 
 // runCall fails unless call ends as the builtin with builtinName expects.
 func (f *fixture) runCall(thread *starlark.Thread, builtinName string, call *script.Call) (starlark.Value, error) {
-	f.setOwnName(call.Collection)
+	f.addOwnName(call.Collection)
 	records, maxSteps := &callRecords{fixture: f, call: call, stored: f.records}, script.MaxSteps
 	if call.Records = records; call.Handler != "" {
 		maxSteps = script.MaxHandlerSteps

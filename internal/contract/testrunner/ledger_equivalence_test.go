@@ -36,6 +36,13 @@ def test_own_name(t):
     t.call("copy", collection = "all")
     t.call("copy", collection = "other")
     t.assert_equal([t.get("copy"), t.get("copy", collection = "all")], ["second", "second"])
+def test_alternating_names(t):
+    t.put("source", "first")
+    t.call("copy", collection = "all")
+    t.call("copy")
+    t.put("source", "second")
+    t.call("copy", collection = "all")
+    t.assert_equal(t.get("copy"), "second")
 `), 0o600))
 	expectedFailures := map[string]string{"test_excess_key_bytes": "exceeds 524288", "test_excess_writes": "stays open", "test_impossible_read": "stays open"}
 	for _, result := range require.Value(RunTests(t.Context(), "c.star", everyTest)) {
