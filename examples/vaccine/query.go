@@ -82,7 +82,7 @@ func openView(command *cobra.Command, ledger *client.Client, identifier string) 
 		return nil, err
 	}
 	for _, collection := range view.ListStaleCollections() {
-		command.PrintErrf("warning: %s did not answer; reading this company's copy, which may lack the latest events\n", collection)
+		command.PrintErrf("warning: %s did not answer or is closed; reading this company's copy, which may lack the latest events\n", collection)
 	}
 	return view, nil
 }

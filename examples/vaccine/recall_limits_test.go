@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -42,6 +43,19 @@ func TestRecallIsAlwaysShown(t *testing.T) {
 		harness.RunCommand(t, "dev", "apply", "--dir", s.directory, updates)
 	}
 
+	closeCollection := func(t *testing.T, collection string, companies ...string) {
+		for _, company := range companies {
+			updateCompany(t, company, "collection", "close", "--collection", collection)
+		}
+		harness.WaitUntil(t, func() error {
+			_, err := s.maker.GetAt(ctx, client.Query{Collection: collection, Via: "maker"})
+			if failure, _ := errors.AsType[*client.QueryError](err); failure == nil || failure.Reason != client.ReasonDependencyClosed {
+				return errors.Join(errors.New("the collection is open"), err)
+			}
+			return nil
+		})
+	}
+
 	t.Run("one large event is decoded once", func(t *testing.T) {
 		view, err := eventstore.OpenView(ctx, s.maker.Client, nil)
 		requireNoError(t, err)
@@ -70,16 +84,7 @@ func TestRecallIsAlwaysShown(t *testing.T) {
 		}
 	})
 	t.Run("a closed collection", func(t *testing.T) {
-		for _, company := range []string{"maker", "distributor-b"} {
-			updateCompany(t, company, "collection", "close", "--collection", "maker+distributor-b")
-		}
-		harness.WaitUntil(t, func() error {
-			_, err := s.maker.GetAt(ctx, client.Query{Collection: "maker+distributor-b", Via: "maker"})
-			if failure, _ := errors.AsType[*client.QueryError](err); failure == nil || failure.Reason != client.ReasonDependencyClosed {
-				return errors.Join(errors.New("the collection is open"), err)
-			}
-			return nil
-		})
+		closeCollection(t, "maker+distributor-b", "maker", "distributor-b")
 		requireRecall(t)
 	})
 	t.Run("a retention has passed the recall", func(t *testing.T) {
@@ -101,5 +106,17 @@ func TestRecallIsAlwaysShown(t *testing.T) {
 		requireRecall(t)
 		_, err = s.maker.WaitForRecall(ctx, lot)
 		requireNoError(t, err)
+	})
+	t.Run("a closed copy of all refutes no recall", func(t *testing.T) {
+		released, path := s.commissionCase(t, 2, 2).Lot, filepath.Join(t.TempDir(), "recall.json")
+		closeCollection(t, "all", "maker", "supplier-a", "distributor-a", "distributor-b")
+		requireNoError(t, os.WriteFile(path, []byte(`{"type":"EPCISDocument","epcisBody":{"eventList":[{"type":"ObjectEvent",`+
+			`"eventTime":"2036-03-02T08:00:00Z","eventTimeZoneOffset":"+00:00","action":"OBSERVE","disposition":"recalled",`+
+			`"quantityList":[{"epcClass":"`+released.GetID()+`"}]}]}}`), 0o600))
+		runAs(t, "maker", "capture", "maker+distributor-a", path)
+		if trace := runAs(t, "maker", "trace", released.GetPackID("2-0")); !strings.Contains(trace, "(recalled)") || !strings.Contains(trace, "warning: all ") {
+			t.Errorf("the trace is %q, expected a recall and a warning about all", trace)
+		}
+		requireRecall(t)
 	})
 }

@@ -148,6 +148,9 @@ func (v *View) getLotStatus(ctx context.Context, lot string) (client.Version, er
 	if err != nil {
 		return client.Version{}, err
 	}
+	if v.isStale[index] && string(values[0].Data) != "recalled" {
+		return client.Version{}, nil // The lot may have been recalled since.
+	}
 	if query.Limit = 1; string(values[0].Data) == "recalled" {
 		for version, err := range v.ledger.GetHistory(ctx, query, lotPrefix+lot) {
 			if !errors.Is(err, client.ErrHistoryPruned) {

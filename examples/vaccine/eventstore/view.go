@@ -74,7 +74,7 @@ func OpenView(ctx context.Context, ledger *client.Client, onInvalid func(collect
 }
 
 // buildQuery returns a query at the latest position of collection. If a shared collection does not answer, the query
-// is at the last position that the company has received, and isStale is true.
+// is at the last position that the company has received, and isStale is true, as it is for a closed one.
 func buildQuery(ctx context.Context, ledger *client.Client, collection string) (query client.Query, isStale bool, err error) {
 	via, err := ledger.GetPrivateCollection()
 	if err != nil {
@@ -94,8 +94,8 @@ func buildQuery(ctx context.Context, ledger *client.Client, collection string) (
 	}
 	snapshot, err := ledger.GetAt(ctx, query)
 	if failure, _ := errors.AsType[*client.QueryError](err); failure != nil && failure.Reason == client.ReasonDependencyClosed {
-		// No partner sees a query of a closed collection.
-		query.Via = ""
+		// No partner sees a query of a closed collection. The other members may have continued it without this company.
+		query.Via, isStale = "", true
 		snapshot, err = ledger.GetAt(ctx, query)
 	}
 	if err != nil {
@@ -105,7 +105,7 @@ func buildQuery(ctx context.Context, ledger *client.Client, collection string) (
 	return query, isStale, nil
 }
 
-// ListStaleCollections returns the shared collections that did not answer. The view reads the company's own copy of
+// ListStaleCollections returns the shared collections that did not answer or are closed. The view reads the company's own copy of
 // each, which lacks any event that partners captured while the company was disconnected from them.
 func (v *View) ListStaleCollections() (collections []string) {
 	for index, query := range v.queries {
