@@ -120,7 +120,9 @@ func (c *Client) findEndInVersions(ctx context.Context, target *collectionState,
 		for _, entry := range snapshot.manifest.Contracts {
 			versions := snapshot.versions[entry.Name]
 			for _, version := range slices.Backward(versions[max(len(versions)-versionCount, 0):]) {
-				if err := c.loadProgram(ctx, target, entry.Name, version); err != nil {
+				if err := c.loadProgram(ctx, target, entry.Name, version); c.precedesJoinBlock(target, err) {
+					continue
+				} else if err != nil {
 					return installedEnd{}, err
 				}
 				ends := version.program.Load().Channels

@@ -239,7 +239,7 @@ func (r *resolver) inspectReplacedVersions(body *wire.Transaction, snapshot *con
 		return false, nil
 	}
 	for _, position := range snapshot.listEarlierPositions(body) {
-		if err := r.loadPrograms(body, snapshot, position); r.precedesJoinBlock(err) {
+		if err := r.loadPrograms(body, snapshot, position); c.owner.precedesJoinBlock(c.target, err) {
 			continue
 		} else if err != nil {
 			return false, err
@@ -305,10 +305,10 @@ func (r *resolver) loadPrograms(body *wire.Transaction, snapshot *contractSnapsh
 	return nil
 }
 
-// precedesJoinBlock takes the error of loadPrograms for a replaced version. An added member lacks the sources that were replaced
+// precedesJoinBlock takes the error of loading a replaced version's program. An added member lacks the sources that were replaced
 // before it joined, and its clients cannot have called those.
-func (r *resolver) precedesJoinBlock(err error) bool {
-	return errors.Is(err, ErrUnknownContract) && r.call.target.FindLaterMember(r.call.owner.engine.company.ID) != nil
+func (c *Client) precedesJoinBlock(target *collectionState, err error) bool {
+	return errors.Is(err, ErrUnknownContract) && target.FindLaterMember(c.engine.company.ID) != nil
 }
 
 // findEarlierReceipt returns the receipt of an encoding under replaced versions, if an outcome in use is its own. None
@@ -325,7 +325,7 @@ func (r *resolver) findRecordedReceipt(body *wire.Transaction, snapshot *contrac
 		if !use.mayHaveOutcome(use.recordShards, position) {
 			continue
 		}
-		if err := r.loadPrograms(body, snapshot, position); r.precedesJoinBlock(err) {
+		if err := r.loadPrograms(body, snapshot, position); c.owner.precedesJoinBlock(c.target, err) {
 			continue
 		} else if err != nil {
 			return nil, err

@@ -28,7 +28,7 @@ const (
 	MessageSettled MessageStatus = "settled"
 	// MessagePending means that the delivery is incomplete. Another attempt or a relay completes it.
 	MessagePending MessageStatus = "pending"
-	// MessageSent means that only a relay can deliver the message, since the profile has no access to its destination.
+	// MessageSent means that only a relay can deliver the message, since the profile may not read and write both collections.
 	MessageSent MessageStatus = "sent"
 )
 
@@ -130,6 +130,9 @@ func (c *Client) DeliverMessage(ctx context.Context, message Message) (Message, 
 	t := &transfer{Message: message, owner: c.getProfileClient()}
 	t.Status = MessagePending
 	err := t.complete(ctx)
+	if errors.Is(err, errDeliveryDenied) {
+		t.Status, t.WaitingFor, err = MessageSent, nil, nil
+	}
 	if t.destination != nil && !c.canReadHandlerText(t.destination) {
 		t.Reason = ""
 	}

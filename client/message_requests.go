@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -24,12 +25,14 @@ type messageBatchers struct {
 	deliveries batcher[messageBatchKey, Operation, deliveryResult]
 	// closureChecks has no request data, since one transaction answers all requests of a batch.
 	closureChecks batcher[messageBatchKey, struct{}, struct{}]
+	// The same holds for the reads of a departure and for its announcements.
+	departureReads, announcements batcher[messageBatchKey, struct{}, *wire.MessageAttestation]
 }
 
 // messageBatchKey separates the requests that an outage or a contract could delay independently.
 type messageBatchKey struct {
 	target *collectionState
-	// shard is the attesting one, or zero for a closure check. address is empty for a read.
+	// shard is the attesting one, or zero for a closure check. address is that of the end, or empty for a read of an inbox record.
 	shard   uint32
 	address string
 }
@@ -44,7 +47,11 @@ type attestedRecord struct {
 
 func (c *Client) readMessageRecord(ctx context.Context, target *collectionState, key []byte) (attestedRecord, error) {
 	shard := uint32(ledger.ComputeShard(key, c.engine.directory.ShardCount))
-	return c.messages.reads.do(ctx, messageBatchKey{target: target, shard: shard}, key, func(ctx context.Context, keys [][]byte) ([]attestedRecord, error) {
+	batchKey := messageBatchKey{target: target, shard: shard}
+	if bytes.HasPrefix(key, []byte(channel.OutboxPrefix)) {
+		batchKey.address, _ = channel.ParseOutboxKey(string(key)) // A departure refuses the queries of its channel.
+	}
+	return c.messages.reads.do(ctx, batchKey, key, func(ctx context.Context, keys [][]byte) ([]attestedRecord, error) {
 		records := make([]attestedRecord, 0, len(keys))
 		for len(records) < len(keys) {
 			page, err := c.readMessagePage(ctx, target, shard, keys[len(records):])
@@ -161,6 +168,8 @@ func (c *Client) announceReleaseKeys(ctx context.Context, end installedEnd, anno
 	return nil
 }
 
+var errDeliveryDenied = errors.New("the profile does not permit the delivery")
+
 type deliveryResult struct {
 	encodedRecord []byte
 	err           error
@@ -213,6 +222,9 @@ func (c *Client) submitDeliveries(ctx context.Context, target *collectionState, 
 	default:
 		// The caller's own transaction has applied, so its error must wrap no *NotSentError or *UnknownError.
 		results[0].err = fmt.Errorf("%v", err) //nolint:errorlint // See above.
+		if unknown, isUnknown := errors.AsType[*UnknownError](err); isUnknown && unknown.denial != "" {
+			results[0].err = fmt.Errorf("%w: %s", errDeliveryDenied, unknown.denial)
+		}
 		if ctx.Err() != nil {
 			results[0].err = ctx.Err()
 		}

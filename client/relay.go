@@ -135,6 +135,17 @@ func (r *relay) followReleaseKeys(ctx context.Context, target *collectionState) 
 	}
 }
 
+// followDepartures makes target refuse to send on each channel whose other end the company has left.
+func (r *relay) followDepartures(ctx context.Context, target *collectionState) {
+	for ctx.Err() == nil {
+		interval, cancel := context.WithTimeout(ctx, channelSearchInterval)
+		// The attempts at open messages report an end that does not answer.
+		r.owner.announceDepartures(interval, target)
+		<-interval.Done()
+		cancel()
+	}
+}
+
 // followMessages queues the open messages of target, and then each new one. It always returns an error.
 func (r *relay) followMessages(target *collectionState) error {
 	c := r.owner
@@ -146,6 +157,7 @@ func (r *relay) followMessages(target *collectionState) error {
 	following, stopFollowing := context.WithCancel(r.ctx)
 	defer stopFollowing()
 	r.goroutines.Go(func() { r.followReleaseKeys(following, target) })
+	r.goroutines.Go(func() { r.followDepartures(following, target) })
 	position, err := c.GetPosition(ctx, target.Name)
 	if err != nil {
 		return err

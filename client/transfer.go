@@ -25,7 +25,7 @@ var (
 	ErrMinorityClosure = errors.New("this company's copy was closed by a minority of the members, so it attests no message or verdict; " +
 		`the members of both ends must settle the message as docs/transfers.md describes under "Closures and removals"`)
 	ErrVerdictNeedsPartner = errors.New("the source is closed, and its on_verdict sends a message that another signer would have to attest; " +
-		"the members of that message's destination must apply it by hand")
+		`give that signer the output of "cordon channel export-verdicts" for "cordon channel import-verdicts"`)
 	ErrRefundNeedsUpgrade = errors.New("the message is rejected, and a closed source refunds it only from format 4 on; approve that format")
 )
 
@@ -77,6 +77,14 @@ func (t *transfer) carryAttestations(ctx context.Context) error {
 	source, destination, err := t.findEnds(ctx)
 	if err != nil || t.Status == MessageSent {
 		return err
+	}
+	// The source refunds no message that the company has asked it to attest, so this check comes first.
+	departure, err := c.readDeparture(ctx, source, destination, channel.BuildInboxKey(id))
+	if err != nil {
+		return err
+	}
+	if departure != nil {
+		return t.refundAfterDeparture(ctx, source, departure)
 	}
 	sent, err := c.readMessageRecord(ctx, source.target, source.BuildOutboxKey(t.Name))
 	if err != nil {
@@ -154,7 +162,7 @@ func (t *transfer) deliverToSource(ctx context.Context, source, destination inst
 	if getRefusalReason(err) != ReasonCollectionClosed {
 		return record, err
 	}
-	if refusal, _ := errors.AsType[*RefusedError](err); refusal.Receipt.Message != "" {
+	if needsPartner(err) {
 		return nil, fmt.Errorf("collection %q: %w", source.target.Name, ErrVerdictNeedsPartner)
 	}
 	if verdict == wire.MessageVerdict_MESSAGE_VERDICT_ACCEPTED {
@@ -164,6 +172,12 @@ func (t *transfer) deliverToSource(ctx context.Context, source, destination inst
 		return nil, err
 	}
 	return nil, fmt.Errorf("collection %q: %w", source.target.Name, ErrRefundNeedsUpgrade)
+}
+
+// needsPartner reports whether a closed source has refused a verdict because of a message that its handler sends.
+func needsPartner(err error) bool {
+	refusal, isRefused := errors.AsType[*RefusedError](err)
+	return isRefused && refusal.Receipt.Reason == ReasonCollectionClosed && refusal.Receipt.Message != ""
 }
 
 // setFinalStatus takes the destination's record of a message that the source has settled.
@@ -201,6 +215,9 @@ func (t *transfer) lookUpSettlement(ctx context.Context) (isSettled bool, _ erro
 			return true, nil
 		}
 		received, err = c.scanMessageRecord(ctx, t.destination, channel.BuildInboxKey(t.getID()))
+	}
+	if err == nil && received.Verdict == wire.MessageVerdict_MESSAGE_VERDICT_UNSPECIFIED {
+		received, err = c.findRefund(ctx, source)
 	}
 	if err != nil && !errors.Is(err, ErrUnknownChannel) {
 		return false, err

@@ -47,8 +47,8 @@ type supplyChain struct {
 	lotsSource string
 }
 
-func runSupplyChain(t *testing.T, format ledger.Format, seed uint64, test func(*supplyChain)) {
-	topology := sim.NewTopology(1+int(seed%2), 0, 0, 0, sharedName, sourceName, destinationName)
+func runSupplyChain(t *testing.T, format ledger.Format, seed uint64, test func(*supplyChain), otherCollections ...string) {
+	topology := sim.NewTopology(1+int(seed%2), 0, 0, 0, append([]string{sharedName, sourceName, destinationName}, otherCollections...)...)
 	topology.Format, topology.CheckpointBytes = format, 1<<20
 	world := require.Value(sim.NewWorld(seed, topology, sim.Options{UsesRealCrypto: true}))
 	synctest.Test(t, func(t *testing.T) {
@@ -76,14 +76,18 @@ func runSupplyChain(t *testing.T, format ledger.Format, seed uint64, test func(*
 // reopenClients replaces the clients of companies, since a ledgerConnection does not notice a restart of its orderer.
 func (s *supplyChain) reopenClients(companies ...ledger.CompanyID) {
 	for _, company := range companies {
-		member := s.world.Consortium.GetMember(company)
-		env := provision.Environment{Random: rand.Reader, Now: time.Now(), Suite: member.Directory.Suite}
-		spec := provision.ClientSpec{Name: "application", AdministersContracts: true}
-		profile := proto.CloneOf(require.Value(member.BuildClientProfile(env, spec, func(_, _ ledger.NodeID) string { return "" })))
-		shared := require.Value(newEngine(profile, options{queueLimit: DefaultQueueLimit, keyLease: DefaultKeyLease, dial: s.dialOwnCompany}))
-		c := require.Value(newClient(shared, profile))
-		c.ownsEngine, s.clients, s.companyClients[company] = true, append(s.clients, c), c
+		s.companyClients[company] = s.openCompanyProfile(company, provision.ClientSpec{Name: "application", AdministersContracts: true})
 	}
+}
+
+func (s *supplyChain) openCompanyProfile(company ledger.CompanyID, spec provision.ClientSpec) *Client {
+	member := s.world.Consortium.GetMember(company)
+	env := provision.Environment{Random: rand.Reader, Now: time.Now(), Suite: member.Directory.Suite}
+	profile := proto.CloneOf(require.Value(member.BuildClientProfile(env, spec, func(_, _ ledger.NodeID) string { return "" })))
+	shared := require.Value(newEngine(profile, options{queueLimit: DefaultQueueLimit, keyLease: DefaultKeyLease, dial: s.dialOwnCompany}))
+	c := require.Value(newClient(shared, profile))
+	c.ownsEngine, s.clients = true, append(s.clients, c)
+	return c
 }
 
 func (s *supplyChain) dialOwnCompany(_ context.Context, _ *wire.ClientProfile, _ *ledger.Directory, orderer ledger.NodeID) (connection, error) {

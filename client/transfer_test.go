@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/channel"
+	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
@@ -206,20 +207,14 @@ func TestFirstBlockOfTermAttestsNothing(t *testing.T) {
 	})
 }
 
-// The signer's copy of the destination cannot rule out a delivery that only the other members have, so it gives no verdict.
-func TestKnownBugSourceSendsGoodsOnAChannelThatItsSignerHasLeft(t *testing.T) {
+func TestMessageIsSentIfTheProfileMayNotWriteItsDestination(t *testing.T) {
 	require.SkipIfShort(t)
 	t.Parallel()
 	runSupplyChain(t, ledger.CurrentFormat, 0, func(s *supplyChain) {
-		s.removeSigner(destinationName)
-		s.closeCollection(destinationName, signerID)
-		s.runRelay(5 * time.Second)
-		s.shipLot("lot")
-		s.runRelay(5 * time.Second)
-		var violation error
-		if status := s.getLotStatus(makerID, sourceName, "lot"); status != "here" {
-			violation = errors.New("the lot is " + status)
+		shipment, reader := s.shipLot("lot"), s.openCompanyProfile(signerID, provision.ClientSpec{Name: "reader", ReadOnly: true})
+		if messages, err := reader.DeliverMessages(s.newContext(time.Minute), shipment); err != nil || messages[0].Status != MessageSent {
+			t.Errorf("the message is %s with the error %v, expected sent", messages[0].Status, err)
 		}
-		require.ExpectFailure(s.t, violation, "the lot is in_transit")
+		s.requireDelivery(shipment, MessageAccepted, nil)
 	})
 }

@@ -86,7 +86,7 @@ Refusing a closure while messages are open was rejected: any member can send one
 
 **A copy that a minority has closed** [attests nothing](bugs/stale-copies/removed-signer-doubles-refunded-goods.md).
 
-**A removed signer.** The other end cannot learn of a removal from the remaining signers: a dishonest one could then declare the honest one removed, and invent messages alone.
+**A removed signer.** Its own closed copy tells the other end, which [refunds what it has never attested](bugs/stale-copies/removed-signer-strands-transfers.md). The other end cannot learn of a removal from the remaining signers: a dishonest one could then declare the honest one removed, and invent messages alone.
 The removed signer gains nothing, since every message still needs all signers. A sole signer's word was always enough.
 
 ## Speed

@@ -10,7 +10,8 @@ import (
 )
 
 func newChannelCommand() *cobra.Command {
-	return newGroupCommand("channel", "Connect contracts of two collections, and list their open messages", newChannelCreateCommand(), newChannelPendingCommand())
+	return newGroupCommand("channel", "Connect contracts of two collections, and list their open messages",
+		newChannelCreateCommand(), newChannelPendingCommand(), newExportVerdictsCommand(), newImportVerdictsCommand())
 }
 
 func newChannelCreateCommand() *cobra.Command {
@@ -41,6 +42,37 @@ func newChannelPendingCommand() *cobra.Command {
 	options := addContractFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return clientcli.ListOpenMessages(command.Context(), command.OutOrStdout(), *options, arguments[0])
+	}
+	return command
+}
+
+func newExportVerdictsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export-verdicts COLLECTION",
+		Short: "Print the attested verdicts of a closed collection's open messages",
+		Long: "Print one line for each open message of COLLECTION that your company signs, and that its destination has decided.\n" +
+			"The lines hold the messages' data, so give them only to members of COLLECTION.",
+		Example: "  cordon channel export-verdicts maker+distributor --as distributor > verdicts.jsonl",
+		Args:    cobra.ExactArgs(1),
+	}
+	options := addContractFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return clientcli.ExportVerdicts(command.Context(), command.OutOrStdout(), *options, arguments[0])
+	}
+	return command
+}
+
+func newImportVerdictsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "import-verdicts FILE",
+		Short:   "Apply exported verdicts to your copy of a closed collection",
+		Long:    "Apply the output of \"cordon channel export-verdicts\" to your company's copy of the closed collection. Repeating it changes nothing.",
+		Example: "  cordon channel import-verdicts verdicts.jsonl --as maker",
+		Args:    cobra.ExactArgs(1),
+	}
+	options := addContractFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return clientcli.ImportVerdicts(command.Context(), command.InOrStdin(), command.OutOrStdout(), *options, arguments[0])
 	}
 	return command
 }

@@ -71,7 +71,13 @@ func BuildGenerationKey(company ledger.CompanyID, shard uint32) []byte {
 // BuildMessage returns the record of a message that e sends at position. No name is open twice at one position, so the
 // nonce is unique. The salt hides both from the destination.
 func (e *End) BuildMessage(name string, position uint64, data []byte) *wire.MessageRecord {
-	nonce := hashFields("message-nonce", e.key.Salt, []byte(name), binary.BigEndian.AppendUint64(nil, position))
+	return e.BuildFollowUpMessage(name, binary.BigEndian.AppendUint64(nil, position), data)
+}
+
+// BuildFollowUpMessage is BuildMessage for the handler of the verdict of the message settledID. The ID is the same in all
+// copies of a closed collection, although they apply that verdict at different positions.
+func (e *End) BuildFollowUpMessage(name string, settledID, data []byte) *wire.MessageRecord {
+	nonce := hashFields("message-nonce", e.key.Salt, []byte(name), settledID)
 	return &wire.MessageRecord{Id: e.ComputeSentID(nonce[:], data), Nonce: nonce[:], Data: data}
 }
 

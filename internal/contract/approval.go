@@ -35,7 +35,7 @@ const (
 type Effect struct {
 	Result *wire.Result
 	Writes []Write
-	// Registry, for the later positions, and SystemRecords are set by an approval that applies and is not superseded.
+	// Registry, for the later positions, and SystemRecords are set by an approval that applies and is not superseded, and by a departure.
 	Registry      *Registry
 	SystemRecords []SystemRecord
 }
@@ -74,7 +74,11 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 		}
 	}
 	members := ListMembers(r.directory, r.collection, env.RemovedMembers, env.AddedMembers)
-	if err := CheckChannels(r.directory, r.collection, members, name, program); err != nil {
+	if installed := r.installed[name].program; env.isOwnCopy() && installed != nil {
+		if !hasSameChannels(installed, program) {
+			return Effect{Result: buildRefusal(wire.Reason_REASON_COLLECTION_CLOSED, "a new version must keep the channel lines of the installed one, in their order")}
+		}
+	} else if err := CheckChannels(r.directory, r.collection, members, name, program); err != nil {
 		return refuse("%v", err)
 	}
 
@@ -105,7 +109,7 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 	counted := slices.DeleteFunc(slices.Clone(entry.Approvals), func(a *wire.PendingApproval) bool {
 		return a.Tentative || !bytes.Equal(a.SourceDigest, digest[:])
 	})
-	isUnanimous := len(counted) == len(members)
+	isUnanimous := len(counted) == len(members) || env.isOwnCopy() && slices.Contains(counted, approval)
 	if isUnanimous {
 		addVersion(entry, digest[:], env)
 	}
@@ -122,7 +126,7 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 	}
 
 	next := new(*r)
-	next.manifest = &wire.ContractManifest{Contracts: contracts}
+	next.manifest = &wire.ContractManifest{Contracts: contracts, Departures: r.manifest.Departures}
 	if env.Rules.HasOrderedApprovals {
 		next.manifest.ApprovalBases = recordApprovalBase(r.manifest.ApprovalBases, base, isUnanimous)
 	}

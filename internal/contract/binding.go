@@ -21,7 +21,7 @@ func (env *Environment) confirmBindings(unconfirmed []*wire.Operation, refusal *
 	}
 	for _, operation := range unconfirmed {
 		call := operation.GetCall()
-		if call == nil || isDelivery(call) {
+		if call == nil || isDelivery(call, env.Rules) {
 			continue // The record of its message decides the result of a repeated delivery.
 		}
 		program, budget := env.Registry.installed[call.Contract].program, env.getBudget()

@@ -18,7 +18,7 @@ type ResolveFunc func(name string) (ledger.CollectionID, error)
 
 // DeclareCallKeys sets the keys of call, in the named collection, by running the key function of program.
 func DeclareCallKeys(call *wire.Call, program *script.Program, collection string, resolve ResolveFunc) error {
-	if call.Function == DeliveryFunction {
+	if call.Function == DeliveryFunction || call.Function == DepartureFunction {
 		return declareDeliveryKeys(call, program, collection, resolve)
 	}
 	keys, failure := program.DeclareKeys(
@@ -137,6 +137,9 @@ func (e *execution) executeCall(call *wire.Call, result *wire.Result) *wire.Resu
 	if call.Function == DeliveryFunction && e.Rules.HasMessages {
 		return e.executeDelivery(call, result)
 	}
+	if call.Function == DepartureFunction && e.Rules.RefundsAfterDeparture {
+		return e.executeDeparture(call, result)
+	}
 	references := e.consumeKeys(len(call.Keys))
 	if refusal := e.checkProtection(call, references); refusal != nil {
 		return refusal
@@ -170,7 +173,10 @@ func (e *execution) checkProtection(call *wire.Call, references []uint16) *wire.
 func (e *execution) runCall(call *wire.Call, input script.Call, references []uint16, maxSteps int, result *wire.Result) ([]byte, *script.Error) {
 	records := &e.callRecords
 	input.Collection, input.TimestampNs, input.Position, input.Records = e.Registry.collection.Name, e.TimestampNs, e.Position, records
-	*records = callRecords{call: call, registry: e.Registry, program: e.Registry.installed[call.Contract].program, values: records.values[:0], input: input}
+	*records = callRecords{
+		call: call, registry: e.Registry, program: e.Registry.installed[call.Contract].program, values: records.values[:0], input: input,
+		rules: e.Rules, settledID: e.settledID,
+	}
 	for _, reference := range references {
 		records.values = append(records.values, e.records[reference])
 	}
@@ -233,6 +239,9 @@ type callRecords struct {
 	program  *script.Program
 	values   []*wire.Value
 	input    script.Call
+	// rules and settledID are those of the Environment.
+	rules     *ledger.Rules
+	settledID []byte
 	// hasFalseKeys is set if the call failed because its client declared other keys than the contract.
 	hasFalseKeys bool
 	// hasBoundKeys is set once the contract has declared the same keys as the client.

@@ -52,9 +52,21 @@ type Environment struct {
 	UsedSteps int
 
 	// The other fields are scratch space.
+	// nextRegistry is nil unless the transaction has recorded a departure.
+	nextRegistry *Registry
+	// settledID is the ID of the message whose verdict a handler is applying to a closed copy, or nil.
+	settledID   []byte
 	callRecords callRecords
 	records     []*wire.Value
 	writes      []Write
+}
+
+// ComputeEffect is Execute, and also returns the registry after a departure.
+func (t *Transaction) ComputeEffect(env *Environment, values []*wire.Value) (effect Effect) {
+	if effect.Result, effect.Writes = t.Execute(env, values); env.nextRegistry != nil && effect.Result.Verdict == wire.Verdict_VERDICT_APPLIED {
+		effect.Registry, effect.SystemRecords = env.nextRegistry, []SystemRecord{{[]byte{manifestTag}, env.nextRegistry.encodedManifest}}
+	}
+	return effect
 }
 
 // Execute runs the operations. values holds the record of each of Keys, where nil
@@ -62,7 +74,7 @@ type Environment struct {
 // wrote, in the order of Keys. The outputs may alias each other, values and
 // Encoded, and must not be modified. The list of writes is valid until the next use of env.
 func (t *Transaction) Execute(env *Environment, values []*wire.Value) (*wire.Result, []Write) {
-	env.UsedSteps = 0
+	env.UsedSteps, env.nextRegistry = 0, nil
 	if t.hasCall {
 		if refusal := t.CheckVersions(env); refusal != nil {
 			return refusal, nil

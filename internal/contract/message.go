@@ -52,8 +52,7 @@ type delivery struct {
 	end       *channel.End
 	messageID []byte
 	recordKey []byte
-	// encoded is the MessageDelivery, and its DeliveryOptions.
-	encoded []byte
+	options   wire.DeliveryOptions
 	// input has the handler and its argument.
 	input script.Call
 	// computedReason is the text of the handler's rejection in this delivery, if the message's record omits it.
@@ -62,10 +61,13 @@ type delivery struct {
 
 func parseDelivery(call *wire.Call, program *script.Program) (*delivery, error) {
 	encoded, err := base64.StdEncoding.AppendDecode(nil, bytes.Trim(call.Arguments, `"`))
-	d := &delivery{encoded: encoded}
+	d := &delivery{}
 	if err != nil || wire.ExceedsFieldLimit(&d.MessageDelivery, encoded, maxDeliveryFieldCount) || d.UnmarshalVTUnsafe(encoded) != nil ||
 		len(d.Data) > channel.MaxDataBytes || d.Verdict < undecided || d.Verdict > rejected {
 		return nil, errors.New("the delivery is malformed")
+	}
+	if d.options.UnmarshalVTUnsafe(encoded) != nil {
+		d.options.Reset()
 	}
 	index := slices.IndexFunc(program.Channels, func(end *channel.End) bool { return bytes.Equal(end.GetAddress(), d.Address) })
 	if index < 0 {
@@ -82,12 +84,10 @@ func parseDelivery(call *wire.Call, program *script.Program) (*delivery, error) 
 	return d, nil
 }
 
-// HasOnlyDeliveries reports whether t has operations, and each is a delivery.
-func (t *Transaction) HasOnlyDeliveries() bool {
-	return t.hasCall && !slices.ContainsFunc(t.operations, func(o *wire.Operation) bool { return !isDelivery(o.GetCall()) })
+// isDelivery reports whether call, which may be nil, carries a signer's word instead of running an entry point.
+func isDelivery(call *wire.Call, rules *ledger.Rules) bool {
+	return call.GetFunction() == DeliveryFunction || call.GetFunction() == DepartureFunction && rules.RefundsAfterDeparture
 }
-
-func isDelivery(call *wire.Call) bool { return call.GetFunction() == DeliveryFunction }
 
 // listRecordKeys returns the keys that follow the handler's.
 func (d *delivery) listRecordKeys() [][]byte {
@@ -100,8 +100,10 @@ func declareDeliveryKeys(call *wire.Call, program *script.Program, collection st
 	if err != nil {
 		return err
 	}
-	var options wire.DeliveryOptions
-	if options.UnmarshalVTUnsafe(d.encoded) == nil && options.OmitsHandlerKeys {
+	if call.Function == DepartureFunction {
+		return setCallKeys(call, program, nil, d.listDepartureKeys(), resolve)
+	}
+	if d.options.OmitsHandlerKeys {
 		return setCallKeys(call, program, nil, d.listRecordKeys(), resolve)
 	}
 	// If the key function fails here, it fails at the executors too, which then reject the message.
@@ -124,28 +126,25 @@ func (e *execution) executeDelivery(call *wire.Call, result *wire.Result) *wire.
 	}
 	references, recordKeys := e.consumeKeys(len(call.Keys)), d.listRecordKeys()
 	handlerKeyCount := max(len(references)-len(recordKeys), 0)
-	if !slices.EqualFunc(references[handlerKeyCount:], recordKeys, func(reference uint16, name []byte) bool {
-		return e.keys[reference].isSameRecord(&Key{Name: name, IsMessage: true})
-	}) {
+	if !e.areMessageRecords(references[handlerKeyCount:], recordKeys) {
 		return buildDeliveryRefusal(errKeyMismatch)
 	}
-	company := e.Registry.directory.FindCompany(ledger.CompanyID(e.Caller.Company))
-	if refusal := e.chargeSteps(certificateSteps * min(len(d.Attestation.GetKeyCertificate()), 1)); refusal != nil {
-		return refusal
-	}
-	releaseKey, generation, err := d.end.ResolveKey(company, d.Attestation)
-	if err != nil {
-		return buildDeliveryRefusal(err)
-	}
-	if refusal := e.advanceGeneration(references[len(references)-1], generation); refusal != nil {
-		return refusal
-	}
-	if generation > 0 && len(d.Attestation.Path) == 0 {
-		result.Values = append(result.Values, &wire.Value{})
-		return nil
-	}
-	if refusal := e.verifyDelivery(d, releaseKey); refusal != nil {
-		return refusal
+	// A rejection without an attestation adds no signer, so it settles only a message that departures have made refundable.
+	var signerBit uint64
+	if d.Attestation != nil || d.Verdict != rejected || !e.Rules.RefundsAfterDeparture {
+		company := e.findAttestingCompany(d)
+		releaseKey, generation, refusal := e.resolveReleaseKey(d, company, references[len(references)-1])
+		if refusal != nil {
+			return refusal
+		}
+		if generation > 0 && len(d.Attestation.Path) == 0 {
+			result.Values = append(result.Values, &wire.Value{})
+			return nil
+		}
+		if refusal := e.verifyAttestation(d.Attestation, releaseKey, channel.ComputeLeaf(d.messageID, d.Verdict)); refusal != nil {
+			return refusal
+		}
+		signerBit = d.end.GetSignerBit(company.Name)
 	}
 
 	reference, record := references[handlerKeyCount], &wire.MessageRecord{}
@@ -157,10 +156,10 @@ func (e *execution) executeDelivery(call *wire.Call, result *wire.Result) *wire.
 	if d.Verdict != undecided {
 		apply = e.settleMessage
 	}
-	if refusal := apply(d, d.end.GetSignerBit(company.Name), reference, record, runHandler); refusal != nil {
+	if refusal := apply(d, signerBit, reference, record, runHandler); refusal != nil {
 		return refusal
 	}
-	if refusal := e.checkSentMessages(call, company.Name, references[:handlerKeyCount]); refusal != nil {
+	if refusal := e.checkSentMessages(call, d, references[:handlerKeyCount]); refusal != nil {
 		return refusal
 	}
 	record.Reset()
@@ -175,8 +174,38 @@ func (e *execution) executeDelivery(call *wire.Call, result *wire.Result) *wire.
 	return nil
 }
 
+// areMessageRecords reports whether references are those of the message records with keys.
+func (e *execution) areMessageRecords(references []uint16, keys [][]byte) bool {
+	return slices.EqualFunc(references, keys, func(reference uint16, name []byte) bool {
+		return e.keys[reference].isSameRecord(&Key{Name: name, IsMessage: true})
+	})
+}
+
+// findAttestingCompany returns the caller's company, unless d is a verdict that a signer has forwarded to a closed copy.
+func (e *execution) findAttestingCompany(d *delivery) *ledger.Company {
+	directory := e.Registry.directory
+	if e.isOwnCopy() && d.options.IsForwarded && d.Verdict != undecided {
+		if company := directory.FindCompany(ledger.CompanyID(d.Attestation.GetCompany())); company != nil {
+			return company
+		}
+	}
+	return directory.FindCompany(ledger.CompanyID(e.Caller.Company))
+}
+
+// resolveReleaseKey returns the key of company that d's attestation names. generationReference is that of its cluster's generation.
+func (e *execution) resolveReleaseKey(d *delivery, company *ledger.Company, generationReference uint16) (releaseKey []byte, generation uint32, _ *wire.Result) {
+	if refusal := e.chargeSteps(certificateSteps * min(len(d.Attestation.GetKeyCertificate()), 1)); refusal != nil {
+		return nil, 0, refusal
+	}
+	releaseKey, generation, err := d.end.ResolveKey(company, d.Attestation)
+	if err != nil {
+		return nil, 0, buildDeliveryRefusal(err)
+	}
+	return releaseKey, generation, e.advanceGeneration(generationReference, generation)
+}
+
 // checkChannelsAreUsable refuses a call with messages under a version from before the collection's last
-// restart, and one that declares a message which a removed member would have to attest.
+// restart, and one that declares a message whose signer has left either end.
 func (e *execution) checkChannelsAreUsable(call *wire.Call) *wire.Result {
 	if !slices.Contains(call.Collections, messageCollection) {
 		return nil
@@ -189,10 +218,17 @@ func (e *execution) checkChannelsAreUsable(call *wire.Call) *wire.Result {
 		return buildRefusal(wire.Reason_REASON_CONTRACT_FAILED, "a restore may have undone transfers of this collection; compare both ends of its channels, "+
 			"and then approve a new version of contract "+call.Contract)
 	}
+	for _, departure := range e.Registry.manifest.Departures {
+		for _, end := range installed.program.Channels {
+			if bytes.Equal(end.GetAddress(), departure.Address) && end.HasOutboxKey(declaredKeys) {
+				return buildRefusal(wire.Reason_REASON_CONTRACT_FAILED, fmt.Sprintf("channel %+q is closed, since its signer %s has left the other end", end.Name, departure.Signer))
+			}
+		}
+	}
 	if len(e.RemovedMembers) == 0 {
 		return nil
 	}
-	members := ListMembers(e.Registry.directory, e.Registry.collection, e.RemovedMembers, e.AddedMembers)
+	members := e.listMembers()
 	for _, end := range installed.program.Channels {
 		if removed := listNonmemberSigners(end, members); len(removed) > 0 && end.HasOutboxKey(declaredKeys) {
 			return buildRefusal(wire.Reason_REASON_CONTRACT_FAILED, fmt.Sprintf("channel %+q is closed, since its signer %s was removed from the collection", end.Name, removed[0]))
@@ -201,31 +237,15 @@ func (e *execution) checkChannelsAreUsable(call *wire.Call) *wire.Result {
 	return nil
 }
 
-// checkSentMessages refuses a delivery to the closed copy of owner whose handler has sent a message that needs another signer.
-// No other copy has that message, so it could never be delivered. references are those of the handler's keys.
-func (e *execution) checkSentMessages(call *wire.Call, owner string, references []uint16) *wire.Result {
-	if !e.RejectsMessages || !e.Rules.SettlesAfterClosure {
-		return nil
-	}
-	var sentKeys [][]byte
-	for _, reference := range references {
-		if record := e.records[reference]; e.keys[reference].IsMessage && record.GetExists() && record.Position == e.Position {
-			sentKeys = append(sentKeys, e.keys[reference].Name)
-		}
-	}
-	for _, end := range e.Registry.installed[call.Contract].program.Channels {
-		if others := end.ListMissingSigners(end.GetSignerBit(owner)); len(others) > 0 && end.HasOutboxKey(sentKeys) {
-			return buildRefusal(wire.Reason_REASON_COLLECTION_CLOSED, fmt.Sprintf("the handler sends on channel %+q, whose signer %s has another copy", end.Name, others[0]))
-		}
-	}
-	return nil
+func (e *execution) listMembers() []*wire.NamedMember {
+	return ListMembers(e.Registry.directory, e.Registry.collection, e.RemovedMembers, e.AddedMembers)
 }
 
 // canRepeatDelivery reports whether a delivery whose handler declares handlerKeys has the same effect as one that a restart
 // has undone. A shared collection restarts only after its closure, so it has lost only rejections and applied verdicts.
-// A message that the handler sends again would have another ID.
+// A message that the handler sends again could have other data, and so another ID.
 func (e *execution) canRepeatDelivery(program *script.Program, handlerKeys [][]byte) bool {
-	return e.Rules.SettlesAfterClosure && e.RejectsMessages && len(e.Registry.collection.Committee) > 1 &&
+	return e.isOwnCopy() && len(e.Registry.collection.Committee) > 1 &&
 		!slices.ContainsFunc(program.Channels, func(end *channel.End) bool { return end.HasOutboxKey(handlerKeys) })
 }
 
@@ -250,9 +270,9 @@ func (e *execution) chargeSteps(stepCount int) *wire.Result {
 	return e.convertFailure(script.NewStepLimitError(), wire.Reason_REASON_CONTRACT_FAILED)
 }
 
-// verifyDelivery returns a refusal unless releaseKey has attested d.
-func (e *execution) verifyDelivery(d *delivery, releaseKey []byte) *wire.Result {
-	check, err := channel.BuildCheck(releaseKey, channel.ComputeLeaf(d.messageID, d.Verdict), d.Attestation)
+// verifyAttestation returns a refusal unless releaseKey has attested leaf.
+func (e *execution) verifyAttestation(attestation *wire.MessageAttestation, releaseKey []byte, leaf ledger.Hash) *wire.Result {
+	check, err := channel.BuildCheck(releaseKey, leaf, attestation)
 	if err != nil {
 		return buildDeliveryRefusal(err)
 	}
@@ -277,6 +297,13 @@ func (e *execution) receiveMessage(d *delivery, signerBit uint64, reference uint
 		record.Id, record.Verdict, record.RejectionReason = d.messageID, rejected, "the collection is closed"
 		e.writeMessageRecord(reference, record)
 	}
+	if e.Rules.RefundsAfterDeparture && record.Verdict == undecided && len(e.RemovedMembers) > 0 {
+		lacksAttestation := func(signer string) bool { return record.Signers&d.end.GetSignerBit(signer) == 0 }
+		if slices.ContainsFunc(listNonmemberSigners(d.end, e.listMembers()), lacksAttestation) {
+			record.Id, record.Verdict, record.RejectionReason = d.messageID, rejected, "a signer of the channel was removed from the collection"
+			e.writeMessageRecord(reference, record)
+		}
+	}
 	if record.Verdict != undecided || record.Signers&signerBit != 0 {
 		return nil
 	}
@@ -299,18 +326,28 @@ func (e *execution) receiveMessage(d *delivery, signerBit uint64, reference uint
 }
 
 func (e *execution) settleMessage(d *delivery, signerBit uint64, reference uint16, record *wire.MessageRecord, runHandler handlerFunc) *wire.Result {
-	signers := channel.SelectVerdictSigners(record, d.Verdict)
-	// Only its owner delivers to a closed copy, and no other member relies on that, so the owner's attestation is enough.
-	isOwnCopy := e.RejectsMessages && e.Rules.SettlesAfterClosure
-	if !bytes.Equal(record.Id, d.messageID) || *signers&signerBit != 0 && !isOwnCopy {
+	if !bytes.Equal(record.Id, d.messageID) {
 		return nil
 	}
-	if e.RejectsMessages && !isOwnCopy {
+	signers, addedSigners := channel.SelectVerdictSigners(record, d.Verdict), signerBit
+	if d.Verdict == rejected {
+		addedSigners |= e.Registry.findNonattestingSigners(d.end, record)
+	}
+	// No other member relies on a closed copy, so its owner's word is enough.
+	hasOwnersWord := e.isOwnCopy() && (*signers|addedSigners)&d.end.GetSignerBit(e.Registry.directory.FindCompany(ledger.CompanyID(e.Caller.Company)).Name) != 0
+	if addedSigners&^*signers == 0 && !hasOwnersWord {
+		return nil
+	}
+	if e.RejectsMessages && !e.isOwnCopy() {
 		return buildRefusal(wire.Reason_REASON_COLLECTION_CLOSED, "")
 	}
-	if *signers |= signerBit; len(d.end.ListMissingSigners(*signers)) > 0 && !isOwnCopy {
+	if *signers |= addedSigners; len(d.end.ListMissingSigners(*signers)) > 0 && !hasOwnersWord {
 		e.writeMessageRecord(reference, record)
 		return nil
+	}
+	if e.isOwnCopy() {
+		e.settledID = d.messageID
+		defer func() { e.settledID = nil }()
 	}
 	// The handler may send under the same name. If it fails, so does the transaction, and the message stays open for a later refund.
 	e.records[reference] = &wire.Value{Position: e.Position}
@@ -347,6 +384,12 @@ func (e *execution) runHandler(call *wire.Call, input script.Call, references []
 func (r *callRecords) SendMessage(index int, key script.Key, data []byte) script.SentEvent {
 	end, _ := r.program.FindChannel(key.Channel) // BindKeys has found it.
 	record := end.BuildMessage(key.Name, r.input.Position, data)
+	if r.settledID != nil {
+		record = end.BuildFollowUpMessage(key.Name, r.settledID, data)
+	}
+	if r.rules.RefundsAfterDeparture {
+		record.SentPosition = r.input.Position
+	}
 	r.PutRecord(index, wire.Encode(record))
 	return script.SentEvent{Channel: key.Channel, Name: key.Name, ID: hex.EncodeToString(record.Id), Address: hex.EncodeToString(end.GetAddress())}
 }

@@ -1,13 +1,11 @@
 package contract
 
 import (
-	"bytes"
-	"errors"
+	"maps"
 	"strings"
 	"testing"
 
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -56,32 +54,41 @@ func TestRestoredClosedCollectionRepeatsOnlyDeliveriesWithoutMessages(t *testing
 	}
 }
 
-// settleWithReturn closes a source whose on_verdict sends the amount on, and returns it with the result of the verdict's delivery.
-func settleWithReturn(t *testing.T) (source *channelEnd, message *wire.MessageRecord, result string) {
-	source, _ = newChannelEnds(t)
+// The signers' copies apply the verdict at different positions.
+func TestClosedCopiesOfAllSignersReturnGoodsWithOneMessage(t *testing.T) {
+	source, destination := newChannelEnds(t)
 	returning := strings.NewReplacer(
 		`def settle_keys(verdict): return [`, `def settle_keys(verdict): return [send("c", "return"), `,
 		`add(ctx, 0 if verdict["accepted"] else verdict["data"])`, `ctx.send("c", "return", verdict["data"])`,
 	).Replace(bankSource)
 	source.install("bank", returning+source.FormatDeclaration())
-	message = source.sendAmount(5)
+	message := source.sendAmount(5)
 	source.env.RejectsMessages = true
-	return source, message, source.submit(1, source.buildDelivery(1, message, rejected))
+	commonRecords := source.records
+	for owner := range uint32(2) {
+		source.records = maps.Clone(commonRecords)
+		source.deliver(message, rejected, owner+1)
+		destination.deliver(source.getMessageRecord(source.BuildOutboxKey("return")), undecided, owner+1)
+	}
+	destination.requireBalance("5")
 }
 
-func TestClosedSourceSendsNoMessageThatNeedsAnotherSigner(t *testing.T) {
-	source, message, result := settleWithReturn(t)
-	requirePrefix(t, result, `REASON_COLLECTION_CLOSED the handler sends on channel "c", whose signer second`)
-	if !bytes.Equal(source.getMessageRecord(source.BuildOutboxKey("name")).Id, message.Id) {
-		t.Error("the message is no longer open")
+func TestForwardedVerdictNeedsClosureAndEverySigner(t *testing.T) {
+	const outsider = 3
+	source, _ := newChannelEnds(t)
+	directory := source.env.Registry.directory
+	directory.Companies = append(directory.Companies, &ledger.Company{ID: outsider, Name: "third"})
+	message := source.sendAmount(5)
+	forward := func(signer uint32, verdict wire.MessageVerdict) string {
+		encoded := wire.AppendEncoded(wire.Encode(source.attest(signer, message, verdict)), &wire.DeliveryOptions{IsForwarded: true})
+		return source.submit(outsider, source.buildCall(DeliveryFunction, encoded))
 	}
-}
-
-// The second signer's copy cannot get the verdict, or would send the return under another ID.
-func TestKnownBugClosedSourceCannotReturnGoodsThroughAnotherSigner(t *testing.T) {
-	var violation error
-	if _, _, result := settleWithReturn(t); result != "applied" {
-		violation = errors.New("the rejected amount stays in transit: " + result)
-	}
-	require.ExpectFailure(t, violation, "stays in transit: REASON_COLLECTION_CLOSED")
+	requirePrefix(t, forward(1, rejected), "REASON_CONTRACT_FAILED the caller's company is no signer")
+	source.env.RejectsMessages = true
+	requirePrefix(t, forward(1, undecided), "REASON_CONTRACT_FAILED the caller's company is no signer")
+	requirePrefix(t, forward(1, rejected), "applied")
+	requirePrefix(t, forward(2, accepted), "applied")
+	source.requireBalance("-5")
+	requirePrefix(t, forward(2, rejected), "applied")
+	source.requireBalance("0")
 }

@@ -1,6 +1,7 @@
 package contract
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
@@ -61,7 +62,7 @@ func newChannelEnds(t *testing.T) (source, destination *channelEnd) {
 		signers = append(signers, channel.Signer{Name: name, FirstReleaseKeys: [][]byte{keys[index].GroupKey}})
 		ends[index] = &channelEnd{testChain: newTestChain(), t: t, keys: &keys, records: map[string]*wire.Value{}}
 		registry := ends[index].env.Registry
-		registry.collection.Name, registry.directory.Suite = fmt.Sprint("collection", index), crypto.NewSuite()
+		registry.collection.Name, registry.directory.Suite, registry.directory.ShardCount = fmt.Sprint("collection", index), crypto.NewSuite(), 1
 		locations[index] = channel.Location{Collection: registry.collection, Contract: "bank"}
 	}
 	for index, end := range channel.Create("c", signers, locations) {
@@ -92,7 +93,9 @@ func (c *channelEnd) submit(company uint32, calls ...*wire.Call) string {
 		values = append(values, c.records[fmt.Sprint(key.IsMessage, string(key.Name))])
 	}
 	c.env.Position, c.env.Caller.Company = c.env.Position+1, company
-	result, writes := transaction.Execute(&c.env, values)
+	effect := transaction.ComputeEffect(&c.env, values)
+	result, writes := effect.Result, effect.Writes
+	c.env.Registry = cmp.Or(effect.Registry, c.env.Registry)
 	for _, write := range writes {
 		key := transaction.Keys[write.KeyIndex]
 		c.records[fmt.Sprint(key.IsMessage, string(key.Name))] = write.Value
@@ -134,13 +137,18 @@ func (c *channelEnd) sendAmount(amount int) *wire.MessageRecord {
 
 // attest returns company's delivery to c of message, or of its verdict.
 func (c *channelEnd) attest(company uint32, message *wire.MessageRecord, verdict wire.MessageVerdict) *wire.MessageDelivery {
-	leaf, keys := channel.ComputeLeaf(message.Id, verdict), c.keys[company-1]
+	attestation := c.attestLeaf(company, channel.ComputeLeaf(message.Id, verdict))
+	return &wire.MessageDelivery{Address: c.GetAddress(), Nonce: message.Nonce, Data: message.Data, Name: "name", Verdict: verdict, Attestation: attestation}
+}
+
+func (c *channelEnd) attestLeaf(company uint32, leaf ledger.Hash) *wire.MessageAttestation {
+	keys := c.keys[company-1]
 	tree := channel.NewTree([]ledger.Hash{leaf}, ledger.Hash{})
 	statement := wire.Encode(&wire.Statement{Sequence: 1, MessageRoot: new(tree.GetRoot())[:]})
-	return &wire.MessageDelivery{Address: c.GetAddress(), Nonce: message.Nonce, Data: message.Data, Name: "name", Verdict: verdict, Attestation: &wire.MessageAttestation{
+	return &wire.MessageAttestation{
 		Company: company, Path: tree.FindPath(leaf), StatementDigest: new(ledger.ComputeStatementDigest(statement))[:], FirstReleaseKeys: [][]byte{keys.GroupKey},
 		Signature: require.Value(crypto.NewSuite().NewShareSigner(keys.Shares[0])).Sign(ledger.FrameStatement(statement)),
-	}}
+	}
 }
 
 func (c *channelEnd) buildDelivery(company uint32, message *wire.MessageRecord, verdict wire.MessageVerdict) *wire.Call {

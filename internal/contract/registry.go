@@ -3,6 +3,7 @@ package contract
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -56,6 +57,8 @@ type Registry struct {
 	// encodedManifest is shared by the replies to inspections.
 	encodedManifest []byte
 	installed       map[string]installedContract
+	// isChannelInstalled holds the hexadecimal addresses of the ends in installed.
+	isChannelInstalled map[string]bool
 	// prefixes is sorted, and none is a prefix of another.
 	prefixes []protectedPrefix
 	proposed proposedPrefixes
@@ -123,7 +126,12 @@ func GetInstalledVersion(entry *wire.ContractEntry) *wire.ContractVersion {
 
 // installContract modifies r, which must not be shared yet and must own r.installed.
 func (r *Registry) installContract(name string, contract installedContract) {
-	r.installed[name] = contract
+	r.installed[name], r.isChannelInstalled = contract, map[string]bool{}
+	for _, other := range r.installed {
+		for _, end := range other.program.Channels {
+			r.isChannelInstalled[hex.EncodeToString(end.GetAddress())] = true
+		}
+	}
 	r.prefixes = slices.DeleteFunc(slices.Clone(r.prefixes), func(p protectedPrefix) bool { return p.contract == name })
 	for _, prefix := range contract.program.ProtectedPrefixes {
 		index, _ := r.searchPrefixes([]byte(prefix))

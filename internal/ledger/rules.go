@@ -136,8 +136,12 @@ type Rules struct {
 	HasMessages bool
 	// AttestsOnlyCommonState: a copy attests no message record that the other members' log may lack or have superseded.
 	AttestsOnlyCommonState bool
-	// SettlesAfterClosure: a collection that is closed for all members applies verdicts, and a restore does not stop its deliveries.
+	// SettlesAfterClosure: a collection that is closed for all members applies verdicts, also forwarded ones, and a restore does not stop
+	// its deliveries. The owner of a copy may replace a contract that has channels.
 	SettlesAfterClosure bool
+	// RefundsAfterDeparture: a source refunds the messages that a signer had not attested when it left the destination, and sends no more.
+	// A destination rejects a message that lacks a removed signer.
+	RefundsAfterDeparture bool
 	// HasReverseScans: a scan can ask for descending keys.
 	HasReverseScans bool
 	// ReportsLogTime: the result of an inspection includes the log time.

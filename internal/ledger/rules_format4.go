@@ -27,6 +27,7 @@ func buildFormat4Rules() Rules {
 	// Contracts.
 	rules.AttestsOnlyCommonState = true
 	rules.SettlesAfterClosure = true
+	rules.RefundsAfterDeparture = true
 	rules.ProtectsFromPurges = true
 	rules.LimitsVersionsByTimestamp = true
 	rules.StoresOnlyLiteralRejections = true

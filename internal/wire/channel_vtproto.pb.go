@@ -119,6 +119,11 @@ func (m *MessageRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SentPosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentPosition))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.RejectionSigners != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RejectionSigners))
 		i--
@@ -281,6 +286,16 @@ func (m *DeliveryOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.IsForwarded {
+		i--
+		if m.IsForwarded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -427,6 +442,9 @@ func (m *MessageRecord) SizeVT() (n int) {
 	if m.RejectionSigners != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RejectionSigners))
 	}
+	if m.SentPosition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SentPosition))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -470,6 +488,9 @@ func (m *DeliveryOptions) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.IsForwarded {
+		n += 2
+	}
 	if m.OmitsHandlerKeys {
 		n += 2
 	}
@@ -954,6 +975,25 @@ func (m *MessageRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentPosition", wireType)
+			}
+			m.SentPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SentPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1245,6 +1285,26 @@ func (m *DeliveryOptions) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: DeliveryOptions: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForwarded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForwarded = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OmitsHandlerKeys", wireType)
@@ -1965,6 +2025,25 @@ func (m *MessageRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentPosition", wireType)
+			}
+			m.SentPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SentPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2251,6 +2330,26 @@ func (m *DeliveryOptions) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: DeliveryOptions: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForwarded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForwarded = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OmitsHandlerKeys", wireType)

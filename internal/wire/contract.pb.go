@@ -261,6 +261,8 @@ type ContractManifest struct {
 	AddedMembers []*NamedMember `protobuf:"bytes,13,rep,name=added_members,json=addedMembers,proto3" json:"added_members,omitempty"`
 	// Since format 2, in the order in which the approvals applied.
 	ApprovalBases []*ApprovalBase `protobuf:"bytes,2,rep,name=approval_bases,json=approvalBases,proto3" json:"approval_bases,omitempty"`
+	// Since format 4, in the order in which they applied.
+	Departures    []*SignerDeparture `protobuf:"bytes,3,rep,name=departures,proto3" json:"departures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +332,76 @@ func (x *ContractManifest) GetApprovalBases() []*ApprovalBase {
 	return nil
 }
 
+func (x *ContractManifest) GetDepartures() []*SignerDeparture {
+	if x != nil {
+		return x.Departures
+	}
+	return nil
+}
+
+// SignerDeparture records that a minority has closed a signer's copy of the collection at the other end of a channel.
+type SignerDeparture struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the end in this collection.
+	Address []byte `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Signer  string `protobuf:"bytes,2,opt,name=signer,proto3" json:"signer,omitempty"`
+	// The signer has attested no message that this end has sent after this position.
+	LastAttestedPosition uint64 `protobuf:"varint,3,opt,name=last_attested_position,json=lastAttestedPosition,proto3" json:"last_attested_position,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *SignerDeparture) Reset() {
+	*x = SignerDeparture{}
+	mi := &file_cordon_v1_contract_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignerDeparture) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignerDeparture) ProtoMessage() {}
+
+func (x *SignerDeparture) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_contract_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignerDeparture.ProtoReflect.Descriptor instead.
+func (*SignerDeparture) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SignerDeparture) GetAddress() []byte {
+	if x != nil {
+		return x.Address
+	}
+	return nil
+}
+
+func (x *SignerDeparture) GetSigner() string {
+	if x != nil {
+		return x.Signer
+	}
+	return ""
+}
+
+func (x *SignerDeparture) GetLastAttestedPosition() uint64 {
+	if x != nil {
+		return x.LastAttestedPosition
+	}
+	return 0
+}
+
 // ApprovalBase is the base position of a company's last approval of a contract since its last installation.
 type ApprovalBase struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -343,7 +415,7 @@ type ApprovalBase struct {
 
 func (x *ApprovalBase) Reset() {
 	*x = ApprovalBase{}
-	mi := &file_cordon_v1_contract_proto_msgTypes[4]
+	mi := &file_cordon_v1_contract_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +427,7 @@ func (x *ApprovalBase) String() string {
 func (*ApprovalBase) ProtoMessage() {}
 
 func (x *ApprovalBase) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_contract_proto_msgTypes[4]
+	mi := &file_cordon_v1_contract_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +440,7 @@ func (x *ApprovalBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalBase.ProtoReflect.Descriptor instead.
 func (*ApprovalBase) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{4}
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ApprovalBase) GetCompany() uint32 {
@@ -410,7 +482,7 @@ type ContractEntry struct {
 
 func (x *ContractEntry) Reset() {
 	*x = ContractEntry{}
-	mi := &file_cordon_v1_contract_proto_msgTypes[5]
+	mi := &file_cordon_v1_contract_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +494,7 @@ func (x *ContractEntry) String() string {
 func (*ContractEntry) ProtoMessage() {}
 
 func (x *ContractEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_contract_proto_msgTypes[5]
+	mi := &file_cordon_v1_contract_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +507,7 @@ func (x *ContractEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContractEntry.ProtoReflect.Descriptor instead.
 func (*ContractEntry) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ContractEntry) GetName() string {
@@ -484,7 +556,7 @@ type NamedMember struct {
 
 func (x *NamedMember) Reset() {
 	*x = NamedMember{}
-	mi := &file_cordon_v1_contract_proto_msgTypes[6]
+	mi := &file_cordon_v1_contract_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +568,7 @@ func (x *NamedMember) String() string {
 func (*NamedMember) ProtoMessage() {}
 
 func (x *NamedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_contract_proto_msgTypes[6]
+	mi := &file_cordon_v1_contract_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +581,7 @@ func (x *NamedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedMember.ProtoReflect.Descriptor instead.
 func (*NamedMember) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NamedMember) GetCompany() uint32 {
@@ -545,7 +617,7 @@ type ContractVersion struct {
 
 func (x *ContractVersion) Reset() {
 	*x = ContractVersion{}
-	mi := &file_cordon_v1_contract_proto_msgTypes[7]
+	mi := &file_cordon_v1_contract_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +629,7 @@ func (x *ContractVersion) String() string {
 func (*ContractVersion) ProtoMessage() {}
 
 func (x *ContractVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_contract_proto_msgTypes[7]
+	mi := &file_cordon_v1_contract_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +642,7 @@ func (x *ContractVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContractVersion.ProtoReflect.Descriptor instead.
 func (*ContractVersion) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ContractVersion) GetNumber() uint64 {
@@ -631,7 +703,7 @@ type PendingApproval struct {
 
 func (x *PendingApproval) Reset() {
 	*x = PendingApproval{}
-	mi := &file_cordon_v1_contract_proto_msgTypes[8]
+	mi := &file_cordon_v1_contract_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +715,7 @@ func (x *PendingApproval) String() string {
 func (*PendingApproval) ProtoMessage() {}
 
 func (x *PendingApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_contract_proto_msgTypes[8]
+	mi := &file_cordon_v1_contract_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +728,7 @@ func (x *PendingApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingApproval.ProtoReflect.Descriptor instead.
 func (*PendingApproval) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PendingApproval) GetCompany() uint32 {
@@ -707,7 +779,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_cordon_v1_contract_proto_msgTypes[9]
+	mi := &file_cordon_v1_contract_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +791,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_contract_proto_msgTypes[9]
+	mi := &file_cordon_v1_contract_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +804,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Event) GetContract() string {
@@ -778,13 +850,20 @@ const file_cordon_v1_contract_proto_rawDesc = "" +
 	"\x12_reviewed_position\"1\n" +
 	"\n" +
 	"Inspection\x12#\n" +
-	"\rsource_digest\x18\x01 \x01(\fR\fsourceDigest\"\x90\x02\n" +
+	"\rsource_digest\x18\x01 \x01(\fR\fsourceDigest\"\xcc\x02\n" +
 	"\x10ContractManifest\x126\n" +
 	"\tcontracts\x18\x01 \x03(\v2\x18.cordon.v1.ContractEntryR\tcontracts\x12\x1e\n" +
 	"\vlog_time_ns\x18\x0f \x01(\x03R\tlogTimeNs\x12'\n" +
 	"\x0fremoved_members\x18\x0e \x03(\rR\x0eremovedMembers\x12;\n" +
 	"\radded_members\x18\r \x03(\v2\x16.cordon.v1.NamedMemberR\faddedMembers\x12>\n" +
-	"\x0eapproval_bases\x18\x02 \x03(\v2\x17.cordon.v1.ApprovalBaseR\rapprovalBases\"`\n" +
+	"\x0eapproval_bases\x18\x02 \x03(\v2\x17.cordon.v1.ApprovalBaseR\rapprovalBases\x12:\n" +
+	"\n" +
+	"departures\x18\x03 \x03(\v2\x1a.cordon.v1.SignerDepartureR\n" +
+	"departures\"y\n" +
+	"\x0fSignerDeparture\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x16\n" +
+	"\x06signer\x18\x02 \x01(\tR\x06signer\x124\n" +
+	"\x16last_attested_position\x18\x03 \x01(\x04R\x14lastAttestedPosition\"`\n" +
 	"\fApprovalBase\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12\x1a\n" +
 	"\bcontract\x18\x02 \x01(\tR\bcontract\x12\x1a\n" +
@@ -828,31 +907,33 @@ func file_cordon_v1_contract_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_contract_proto_rawDescData
 }
 
-var file_cordon_v1_contract_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_cordon_v1_contract_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_cordon_v1_contract_proto_goTypes = []any{
 	(*Call)(nil),             // 0: cordon.v1.Call
 	(*Approval)(nil),         // 1: cordon.v1.Approval
 	(*Inspection)(nil),       // 2: cordon.v1.Inspection
 	(*ContractManifest)(nil), // 3: cordon.v1.ContractManifest
-	(*ApprovalBase)(nil),     // 4: cordon.v1.ApprovalBase
-	(*ContractEntry)(nil),    // 5: cordon.v1.ContractEntry
-	(*NamedMember)(nil),      // 6: cordon.v1.NamedMember
-	(*ContractVersion)(nil),  // 7: cordon.v1.ContractVersion
-	(*PendingApproval)(nil),  // 8: cordon.v1.PendingApproval
-	(*Event)(nil),            // 9: cordon.v1.Event
+	(*SignerDeparture)(nil),  // 4: cordon.v1.SignerDeparture
+	(*ApprovalBase)(nil),     // 5: cordon.v1.ApprovalBase
+	(*ContractEntry)(nil),    // 6: cordon.v1.ContractEntry
+	(*NamedMember)(nil),      // 7: cordon.v1.NamedMember
+	(*ContractVersion)(nil),  // 8: cordon.v1.ContractVersion
+	(*PendingApproval)(nil),  // 9: cordon.v1.PendingApproval
+	(*Event)(nil),            // 10: cordon.v1.Event
 }
 var file_cordon_v1_contract_proto_depIdxs = []int32{
-	5, // 0: cordon.v1.ContractManifest.contracts:type_name -> cordon.v1.ContractEntry
-	6, // 1: cordon.v1.ContractManifest.added_members:type_name -> cordon.v1.NamedMember
-	4, // 2: cordon.v1.ContractManifest.approval_bases:type_name -> cordon.v1.ApprovalBase
-	7, // 3: cordon.v1.ContractEntry.versions:type_name -> cordon.v1.ContractVersion
-	8, // 4: cordon.v1.ContractEntry.approvals:type_name -> cordon.v1.PendingApproval
-	6, // 5: cordon.v1.ContractEntry.added_members:type_name -> cordon.v1.NamedMember
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 0: cordon.v1.ContractManifest.contracts:type_name -> cordon.v1.ContractEntry
+	7, // 1: cordon.v1.ContractManifest.added_members:type_name -> cordon.v1.NamedMember
+	5, // 2: cordon.v1.ContractManifest.approval_bases:type_name -> cordon.v1.ApprovalBase
+	4, // 3: cordon.v1.ContractManifest.departures:type_name -> cordon.v1.SignerDeparture
+	8, // 4: cordon.v1.ContractEntry.versions:type_name -> cordon.v1.ContractVersion
+	9, // 5: cordon.v1.ContractEntry.approvals:type_name -> cordon.v1.PendingApproval
+	7, // 6: cordon.v1.ContractEntry.added_members:type_name -> cordon.v1.NamedMember
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_contract_proto_init() }
@@ -867,7 +948,7 @@ func file_cordon_v1_contract_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_contract_proto_rawDesc), len(file_cordon_v1_contract_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

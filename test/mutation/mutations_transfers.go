@@ -2,6 +2,7 @@ package main
 
 func init() {
 	const message, channel = "internal/contract/message.go", "internal/channel/"
+	const departure = "internal/contract/departure.go"
 	mutations = append(mutations, []mutation{
 		disable("Transfer: the attestation's signature", message, "!check.Verify(e.Registry.directory.Suite)"),
 		disable("Transfer: the signer's keys", channel+"attestation.go", "!e.HasKeysOf(Signer{company.Name, attestation.GetFirstReleaseKeys()})"),
@@ -19,7 +20,11 @@ func init() {
 		disable("Transfer: a restart stops messages", "internal/contract/message.go", "installed.position < e.Restarts.GetPosition()"),
 		disable("Transfer: a removed signer closes its channels", "internal/contract/message.go", "end.HasOutboxKey(declaredKeys)"),
 		{"Transfer: a client uses no attestation of a minority's copy", "client/message_requests.go", "len(target.Committee) > 1", "false"},
-		disable("Transfer: a minority's copy attests nothing", "internal/executor/release/attest.go", "header.IsClosedByMinority()"),
+		{"Transfer: a minority's copy attests nothing", departure, "isClosedByMinority && env.Rules.AttestsOnlyCommonState", "false"},
+		disable("Transfer: a copy attests only the departure from its own end", departure, "!registry.isChannelInstalled[string(address)]"),
+		{"Transfer: an attested message is not refunded", departure, " && record.SentPosition > departure.LastAttestedPosition", ""},
+		disable("Transfer: a departed signer attests no message", departure, "registry.hasDeparted(company.Name, decoded)"),
+		{"Transfer: only a closed copy takes a forwarded verdict", message, "e.isOwnCopy() && d.options.IsForwarded", "d.options.IsForwarded"},
 		{"Transfer: a term's first block attests nothing", "internal/executor/release/attest.go", " && parent.Term == header.Term", " && parent != nil"},
 		{"Transfer: a restored closed source sends nothing", message, "return end.HasOutboxKey(handlerKeys)", "return false"},
 	}...)

@@ -8,6 +8,7 @@ import (
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/executor/plan"
 	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // writeSearch is the result of searching the first transactions of a section for writes that concern one proposal.
@@ -52,7 +53,24 @@ func (s *sectionRun) findLastWriter(approval *plan.Transaction, isSelected func(
 	return search.lastPosition
 }
 
-// applyApproval stores the records of an approval, which every shard executes, and installs its registry.
+// admitAttestations returns the result of a get of message records, without its page, and writes its attestation markers.
+func (r *Run) admitAttestations(s *sectionRun, t *plan.Transaction) *wire.Result {
+	markerKeys, refusal := t.Body.AdmitAttestations(&r.environment, r.Block.Shard, r.Block.Header.IsClosedByMinority())
+	if refusal != nil {
+		return refusal
+	}
+	for _, name := range markerKeys {
+		key, marker := plan.Key{Name: name, Space: plan.SpaceSystem, Shard: uint8(r.Block.Shard)}, &wire.Value{Exists: true, Position: t.Position}
+		// With one shard, a departure that reads the marker can be in the same section.
+		if slot := s.FindSlot(key); slot != plan.NoSlot {
+			s.values[slot] = marker
+		}
+		r.writeValue(&key, marker)
+	}
+	return &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED}
+}
+
+// applyApproval stores the records of an approval or a departure, which every shard executes, and installs its registry.
 func (r *Run) applyApproval(t *plan.Transaction, effect *contract.Effect) {
 	r.environment.Registry = effect.Registry
 	for _, record := range effect.SystemRecords {

@@ -90,7 +90,7 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 	}
 	switch loadedBytes, isComplete := r.collectArguments(s, t); {
 	case effect.Result != nil:
-	case r.Block.Header.IsClosed() && !t.Body.IsReadOnly() && !r.isDeliveryAfterClosure(t):
+	case r.Block.Header.IsClosed() && !t.Body.IsReadOnly() && !r.canWriteAfterClosure(t):
 		effect.Result = r.refuseBeforeExecution(t, wire.Reason_REASON_COLLECTION_CLOSED, "")
 	case t.Body.HasPurge && !r.canPurge(t):
 		effect.Result = r.refuseBeforeExecution(t, wire.Reason_REASON_PURGE_NOT_APPROVED, "")
@@ -151,11 +151,11 @@ func (r *Run) refuseBeforeExecution(t *plan.Transaction, reason wire.Reason, mes
 	return t.Body.ConfirmRefusal(env, refusal)
 }
 
-// isDeliveryAfterClosure reports whether t may execute in a closed collection although it writes.
+// canWriteAfterClosure reports whether t may execute in a closed collection although it writes.
 // A closed copy applies a verdict on one signer's attestation, which must therefore be its owner's.
-func (r *Run) isDeliveryAfterClosure(t *plan.Transaction) bool {
+func (r *Run) canWriteAfterClosure(t *plan.Transaction) bool {
 	isOwn := ledger.CompanyID(t.Opened.Submission.Envelope.Company) == r.state.cluster.Company
-	return r.environment.RejectsMessages && t.Body.HasOnlyDeliveries() && (isOwn || !r.environment.Rules.SettlesAfterClosure)
+	return r.environment.RejectsMessages && t.Body.CanSettleMessages(&r.environment) && (isOwn || !r.environment.Rules.SettlesAfterClosure)
 }
 
 // collectArguments sets r.arguments to the values of t's keys, and returns the size of the loaded data that t needs.
@@ -184,6 +184,8 @@ func (r *Run) executeBody(s *sectionRun, t *plan.Transaction, maxSteps int) (eff
 		env.Steps = min(maxSteps, s.getBlockSteps(t))
 	}
 	switch {
+	case t.Body.AsksForAttestations():
+		effect.Result = r.admitAttestations(s, t)
 	case t.Body.Query != nil:
 		effect.Result = &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED} // The page is computed when the block is signed.
 	case t.Body.Revocation != nil:
@@ -196,7 +198,7 @@ func (r *Run) executeBody(s *sectionRun, t *plan.Transaction, maxSteps int) (eff
 	case t.Body.Inspection != nil:
 		effect.Result, err = t.Body.Inspect(env, r.loader.newSystemLoader(r.Block.Header.FirstPosition-1))
 	default:
-		effect.Result, effect.Writes = t.Body.Execute(env, r.arguments)
+		effect = t.Body.ComputeEffect(env, r.arguments)
 	}
 	s.usedSteps += env.UsedSteps
 	return effect, err

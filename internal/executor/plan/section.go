@@ -184,6 +184,9 @@ func (s *Section) findTableEntry(key Key) *int32 {
 	}
 }
 
+// FindSlot returns NoSlot unless a transaction of s, which must have one, declares key.
+func (s *Section) FindSlot(key Key) int32 { return *s.findTableEntry(key) - 1 }
+
 func (s *Section) declareKey(key Key) int32 {
 	entry := s.findTableEntry(key)
 	if *entry == 0 {

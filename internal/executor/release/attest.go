@@ -15,19 +15,12 @@ import (
 // Statement.message_root, or nil if they have nothing to attest.
 func (b *Builder) attestMessages(header *ledger.Header, queries []*apply.Answer) (root []byte, _ error) {
 	queries = slices.DeleteFunc(slices.Clone(queries), func(a *apply.Answer) bool {
-		body := a.Transaction.Body
-		return !body.UsesMessages || body.Query.GetGet() == nil || a.Result.Verdict != wire.Verdict_VERDICT_APPLIED
+		return !a.Transaction.Body.AsksForAttestations() || a.Result.Verdict != wire.Verdict_VERDICT_APPLIED
 	})
 	if len(queries) == 0 {
 		return nil, nil
 	}
 	if header.GetRules().AttestsOnlyCommonState {
-		if header.IsClosedByMinority() {
-			for _, a := range queries {
-				a.Result = &wire.Result{Verdict: wire.Verdict_VERDICT_REFUSED, Reason: wire.Reason_REASON_COLLECTION_CLOSED}
-			}
-			return nil, nil
-		}
 		if isCommon, err := b.hasCommonParent(header); !isCommon {
 			return nil, err // A client asks again for a missing path.
 		}
@@ -42,7 +35,12 @@ func (b *Builder) attestMessages(header *ledger.Header, queries []*apply.Answer)
 		rows, _ := query.AppendRows(nil, &page)
 		leavesByQuery[a] = make([]ledger.Hash, len(rows))
 		for index, row := range rows {
-			if leaf, found := channel.FindLeaf(get.Keys[index], row.Data); found {
+			leaf, found := channel.FindLeaf(get.Keys[index], row.Data)
+			// Such a copy has admitted only the departure keys of its installed ends.
+			if header.IsClosedByMinority() && header.GetRules().RefundsAfterDeparture {
+				leaf, found = channel.ComputeDepartureLeaf(get.Keys[index]), true
+			}
+			if found {
 				if leavesByQuery[a][index] = leaf; !isListed[leaf] {
 					isListed[leaf], distinctLeaves = true, append(distinctLeaves, leaf)
 				}

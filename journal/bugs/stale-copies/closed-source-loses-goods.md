@@ -12,6 +12,6 @@ A copy that was closed in format 3 needs only its owner's approval of format 4, 
 
 **Rejected.** Refusing the closure while a message is open gives a veto to any member that keeps sending.
 
-**Cost.** The copies of a closed collection can differ: only a signer's gets the verdicts, since no other member can obtain an attestation.
+**Cost.** The copies of a closed collection can differ: only a signer's gets the verdicts, unless they are [forwarded](closed-source-strands-returned-goods.md).
 
 **Tests.** `TestClosedSourceRefunds`, `TestClosedSourceRefundsOnceOnItsOwnersAttestation`.

@@ -1,20 +1,32 @@
-# After its signer has left the destination, a source keeps sending goods that never arrive
+# After its signer had left the destination, a source kept sending goods that never arrived
 
-**Found by** a model-run test of the documented limits. **It is still open.**
+**Found by** a model-run test of the documented limits.
 
-**How it shows.** Each shipment stays in transit until the source's members refund it by hand. The relay and the signer's commands now name that remedy.
+**How it showed.** Each shipment stayed in transit until the source's members refunded it by hand.
 
-**Cause.** Only the signer connects the two ends, and its copy of the destination [attests nothing](removed-signer-doubles-refunded-goods.md). It cannot reject a message either:
+**Cause.** Only the signer connects the two ends, and its copy of the destination [attests no verdict](removed-signer-doubles-refunded-goods.md). It cannot reject a message either:
 a delivery that it submitted before its removal may be in the other members' log alone.
 
-| Design, none implemented | Result |
+**Fix.** In format 4, the source knows which messages a signer may have attested, since each query for an attestation writes a marker. The signer's closed copy attests its departure, which the
+source records in its list of contracts. The source then refuses to send, attests nothing more for that signer, and refunds each message that was sent after the signer's last marker.
+With several signers, the destination rejects a message that lacks a removed one, and the others attest that verdict as usual.
+
+**Why it is safe.** The source refunds once every signer has either attested the rejection, or departed without having attested the message. Either statement of one honest signer rules out an acceptance.
+The second rests only on the source's log, so a false departure can stop a channel but doubles nothing. The attestation of the departure only keeps a client from doing that.
+
+| Other design | Result |
 |---|---|
-| The signer's copy rejects each message that it has not decided | Doubles the goods of such a delivery |
+| The signer's copy rejects each message that it has not decided | Doubles the goods of a delivery in flight |
 | It rejects only messages whose block time follows its closure | Safety would depend on two clocks |
-| The signer tells the source, which refuses later messages | A send declares only its own keys, so it cannot read that record. Earlier messages stay open |
-| The signer marks a message at the source before it gets an attestation | Safe, but adds a transaction to every transfer, which clients of v0.3.0 do not send |
-| The query for an attestation writes that mark, and the source refunds an unmarked message once the signer has left | Safe and compatible. It needs a query that writes, and a client that checks the destination before it asks |
+| The signer tells the source, which only refuses later messages | Strands everything that was sent between the removal and the signer's closure, which can take days |
+| The signer marks a message with a transaction before it gets an attestation | Clients of v0.3.0 do not send that, and could deliver nothing |
+| A marker in the message's record | Each query would rewrite up to 128 KiB, and a query can read a past position |
+| The departure in an ordinary record | A send declares only its own keys, so it could not read that |
 
-No design settles a message that the signer has attested and whose verdict it never saw: only the destination's remaining members know whether it arrived.
+**Cost.** A transfer into a shared collection takes one more query, before the attestation. Each query for a message writes a marker.
 
-**Test.** `TestKnownBugSourceSendsGoodsOnAChannelThatItsSignerHasLeft`.
+**What no design settles.** A message that the signer has attested, and whose verdict it never saw: only the destination's remaining members know whether it arrived, and the source trusts none of them.
+The markers are per channel, so a message that was open during the signer's last query counts as attested too. If the signer has left the source, its closure can commit a query that the other members drop,
+so their markers prove nothing. Those messages need the guide's manual procedure, as do all in format 3.
+
+**Tests.** `TestSourceRefusesGoodsOnAChannelThatItsSignerHasLeft`, `TestSourceRefundsOnlyUnattestedMessagesAfterDeparture`, `TestRefundNeedsDepartureOrRejectionOfEverySigner`, `TestMessageThatMayBeAttestedIsNotRefunded`.

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/require"
+)
+
+const settleKeysHeader, settleHeader = "def settle_keys(verdict):\n    return [", "def settle(ctx, verdict):\n"
+
+func TestOwnerOfClosedCopyReplacesUnusableVerdictHandler(t *testing.T) {
+	runWithOneAndTwoShards(t, func(s *supplyChain) {
+		s.rejectLots()
+		approve := func(name, source string) error {
+			_, err := s.companyClients[signerID].ApproveContract(s.newContext(time.Minute), sourceName, Contract{Name: name, Source: []byte(source)})
+			return err
+		}
+		line := s.lines[sourceName]
+		s.installContract(sourceName, strings.Replace(s.lotsSource, settleKeysHeader, settleKeysHeader+`read("recall", "`+sharedName+`"), `, 1)+line)
+		shipment := s.shipLot("bad")
+		s.closeCollection(sharedName, s.members[sharedName]...)
+		s.closeCollection(sourceName, s.members[sourceName]...)
+		failing := strings.Replace(s.lotsSource, settleHeader, settleHeader+"    refuse(\"not yet\")\n", 1)
+		for _, test := range []struct{ cause, nextSource string }{{string(ReasonDependencyClosed), failing}, {"not yet", s.lotsSource}} {
+			if status, err := s.deliverLot(shipment, time.Minute); status != MessagePending || !strings.Contains(err.Error(), test.cause) {
+				s.t.Fatalf("the message is %s with the error %v, expected pending with %q", status, err, test.cause)
+			}
+			require.NoError(s.t, approve("lots", test.nextSource+line))
+		}
+		s.requireDelivery(shipment, MessageRejected, nil)
+		s.requireLot(signerID, "bad", "here absent")
+		s.requireLot(makerID, "bad", "in_transit absent")
+		for _, err := range []error{approve("lots", s.lotsSource), approve("other", "# no channel\n")} {
+			if getRefusalReason(err) != ReasonCollectionClosed {
+				s.t.Errorf("an approval that settles no message has the error %v", err)
+			}
+		}
+	})
+}
+
+// The source returns a rejected lot to the maker's private collection, through a channel that only the maker signs.
+func TestClosedSourceReturnsGoodsThroughAnotherSigner(t *testing.T) {
+	const upstreamName = "maker"
+	runWithOneAndTwoShards(t, func(s *supplyChain) {
+		s.rejectLots()
+		lines := require.Value(s.companyClients[makerID].CreateChannel("return", ChannelEnd{sourceName, "lots"}, ChannelEnd{upstreamName, "lots"}))
+		s.members[upstreamName] = s.members[sourceName][:1]
+		s.installContract(upstreamName, s.lotsSource+lines[1])
+		s.installContract(sourceName, strings.NewReplacer(
+			settleKeysHeader, settleKeysHeader+`send("return", verdict["name"]), `,
+			settleHeader, settleHeader+`    if not verdict["accepted"] and verdict["channel"] == "resale":
+        ctx.send("return", verdict["name"], verdict["data"])
+        return
+`).Replace(s.lotsSource)+s.lines[sourceName]+lines[0])
+		rejected := s.shipLot("bad")
+		s.shipLot("undelivered")
+		s.closeCollection(sourceName, s.members[sourceName]...)
+		s.requireDelivery(rejected, MessagePending, ErrVerdictNeedsPartner)
+
+		maker, importedCount := s.companyClients[makerID], 0
+		for verdict, err := range s.companyClients[signerID].ExportVerdicts(s.newContext(time.Minute), sourceName) {
+			require.NoError(s.t, err)
+			for range 2 {
+				if message := require.Value(maker.ImportVerdict(s.newContext(time.Minute), verdict)); message.Name != "bad" || message.Status != MessageRejected {
+					s.t.Errorf("the imported message is %+v", message)
+				}
+			}
+			verdict.Delivery, importedCount = nil, importedCount+1
+			if _, err := maker.ImportVerdict(s.newContext(time.Minute), verdict); !errors.Is(err, ErrInvalid) {
+				s.t.Errorf("an empty verdict has the error %v", err)
+			}
+		}
+		maker.Relay(s.newContext(5*time.Second), func(Message, error) {})
+		s.requireLot(makerID, "bad", "gone absent")
+		if status := s.getLotStatus(makerID, upstreamName, "bad"); status != "here" || importedCount != 1 {
+			s.t.Errorf("after %d verdicts, the lot is %s upstream", importedCount, status)
+		}
+	}, upstreamName)
+}

@@ -1,0 +1,144 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// A company has departed from a channel's destination once a minority has closed its copy. From format 4 on, that copy attests
+// the departure, and the source then refunds each message that the company has never asked it to attest.
+
+// departureRefund stands for the destination's record of a message that the source has refunded after a departure.
+var departureRefund = &wire.MessageRecord{Verdict: wire.MessageVerdict_MESSAGE_VERDICT_REJECTED, RejectionReason: "the channel's signer has left the destination"}
+
+// readDeparture returns the attestation of the company's departure from destination, or nil if there is none or source cannot
+// use one. It asks the shard of shardKey, and waits while the company's copy of the destination is stalled.
+func (c *Client) readDeparture(ctx context.Context, source, destination installedEnd, shardKey []byte) (*wire.MessageAttestation, error) {
+	target := destination.target
+	if len(target.Committee) == 1 || !source.target.getFormat().GetRules().RefundsAfterDeparture {
+		return nil, nil
+	}
+	if !target.getFormat().GetRules().RefundsAfterDeparture {
+		return nil, c.checkClosure(ctx, destination)
+	}
+	key := messageBatchKey{target, uint32(ledger.ComputeShard(shardKey, c.engine.directory.ShardCount)), string(destination.GetAddress())}
+	return c.messages.departureReads.do(ctx, key, struct{}{}, func(ctx context.Context, requests []struct{}) ([]*wire.MessageAttestation, error) {
+		answer, err := c.queryMessageRecords(ctx, target, key.shard, destination.BuildDepartureKey())
+		if err != nil {
+			return nil, fmt.Errorf("read collection %q: %w", target.Name, err)
+		}
+		var departure *wire.MessageAttestation
+		if paths := answer.Page.MessagePaths; len(paths) > 0 && len(paths[0]) > 0 {
+			departure = c.buildAttestation(key.shard, answer.Receipts, paths[0])
+		}
+		return slices.Repeat([]*wire.MessageAttestation{departure}, len(requests)), nil
+	})
+}
+
+// announceDeparture records the company's departure from the other end of source, unless a snapshot shows it already.
+func (c *Client) announceDeparture(ctx context.Context, source installedEnd, departure *wire.MessageAttestation) error {
+	key := messageBatchKey{target: source.target, address: string(source.GetAddress())}
+	_, err := c.messages.announcements.do(ctx, key, struct{}{}, func(ctx context.Context, requests []struct{}) ([]*wire.MessageAttestation, error) {
+		var results [1]deliveryResult
+		if hasDeparted, err := c.hasDeparted(ctx, source); err != nil || hasDeparted {
+			results[0].err = err
+		} else {
+			argument := wire.Encode(&wire.MessageDelivery{Address: source.GetAddress(), Attestation: departure})
+			c.submitDeliveries(ctx, source.target, []Operation{Call(source.contract, contract.DepartureFunction, argument)}, results[:])
+		}
+		return make([]*wire.MessageAttestation, len(requests)), results[0].err
+	})
+	return err
+}
+
+// hasDeparted reports whether source has recorded the company's departure from its other end.
+func (c *Client) hasDeparted(ctx context.Context, source installedEnd) (bool, error) {
+	for _, notBefore := range [...]time.Time{{}, time.Now()} {
+		snapshot, err := c.loadContracts(ctx, source.target, notBefore)
+		if err != nil || slices.ContainsFunc(snapshot.manifest.Departures, func(departure *wire.SignerDeparture) bool {
+			return departure.Signer == c.GetCompany() && bytes.Equal(departure.Address, source.GetAddress())
+		}) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// announceDepartures tries to record the company's departures from the other ends of all channels of target.
+func (c *Client) announceDepartures(ctx context.Context, target *collectionState) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	snapshot, err := c.loadContracts(ctx, target, time.Now())
+	if err != nil {
+		return
+	}
+	for _, entry := range snapshot.manifest.Contracts {
+		version := snapshot.findVersion(entry.Name, latestPosition)
+		if version == nil || c.loadProgram(ctx, target, entry.Name, version) != nil {
+			continue
+		}
+		for _, end := range version.program.Load().Channels {
+			if peer := c.findPeerCollection(target, end); peer != nil {
+				group.Go(func() { c.announceAnyDeparture(ctx, installedEnd{end, target, entry.Name}, peer) })
+			}
+		}
+	}
+}
+
+func (c *Client) announceAnyDeparture(ctx context.Context, source installedEnd, peer *collectionState) {
+	destination, err := c.findEnd(ctx, peer, source.IsPeerOf)
+	if err != nil {
+		return
+	}
+	if departure, _ := c.readDeparture(ctx, source, destination, source.GetAddress()); departure != nil {
+		_ = c.announceDeparture(ctx, source, departure) // The next round repeats it.
+	}
+}
+
+// refundAfterDeparture is carryAttestations for a company that has departed from the destination.
+// It returns ErrMinorityClosure if the message is settled already, or if the company may have attested it.
+func (t *transfer) refundAfterDeparture(ctx context.Context, source installedEnd, departure *wire.MessageAttestation) error {
+	c, id := t.owner, t.getID()
+	blocked := fmt.Errorf("collection %q: %w", t.destination.Name, ErrMinorityClosure)
+	t.WaitingFor = nil
+	sent, err := c.scanMessageRecord(ctx, source.target, source.BuildOutboxKey(t.Name))
+	if err == nil && !bytes.Equal(sent.Id, id) {
+		return blocked
+	}
+	ownBit := source.GetSignerBit(c.GetCompany())
+	if err == nil && (sent.RejectionSigners&ownBit == 0 || time.Since(t.deliveredAt) > redeliveryInterval) {
+		if err = c.announceDeparture(ctx, source, departure); err == nil {
+			sent, err = c.submitDelivery(ctx, source, &wire.MessageDelivery{
+				Address: source.GetAddress(), Nonce: sent.Nonce, Data: sent.Data, Name: t.Name, Verdict: departureRefund.Verdict,
+			}, nil)
+			t.deliveredAt = time.Now()
+		}
+	}
+	switch {
+	case getRefusalReason(err) == ReasonCollectionClosed:
+		return blocked
+	case err != nil:
+		return err
+	case !bytes.Equal(sent.Id, id), sent.RejectionSigners&ownBit == 0:
+		return blocked // The caller looks up a settled message, to which another client may have applied a verdict.
+	}
+	t.WaitingFor = source.ListMissingSigners(sent.RejectionSigners)
+	return nil
+}
+
+// findRefund takes the end of a settled message of which the company's copy of the destination has no verdict.
+// It returns departureRefund, or nil unless the company has departed.
+func (c *Client) findRefund(ctx context.Context, source installedEnd) (*wire.MessageRecord, error) {
+	if hasDeparted, err := c.hasDeparted(ctx, source); !hasDeparted {
+		return nil, err
+	}
+	return departureRefund, nil
+}
