@@ -7,10 +7,10 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"pinegate.example/cordon/internal/channel"
-	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -208,7 +208,7 @@ func (t *transfer) lookUpSettlement(ctx context.Context) (isSettled bool, _ erro
 		return false, err
 	}
 	var received *wire.MessageRecord
-	source, err := c.findEndInVersions(ctx, target, contract.MaxRetainedVersions, t.isSendingEnd)
+	source, err := c.findEndInVersions(ctx, target, math.MaxInt, t.isSendingEnd)
 	if err == nil {
 		if t.destination = c.findPeerCollection(target, source.End); t.destination == nil {
 			t.Status = MessageSent

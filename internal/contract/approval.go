@@ -138,7 +138,7 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 		return refuse("the collection already has %d contracts, your company's proposals included", MaxContractCount)
 	case len(contracts) > maxNameCount:
 		return refuse("the collection has already used %d names of contracts; reuse a retired one", maxNameCount)
-	case len(entry.Versions) > MaxRetainedVersions:
+	case isUnanimous && countLimitedVersions(entry.Versions, env) > MaxRetainedVersions:
 		return refuse("contract %s already had %d versions in the last %.0f hours", name, MaxRetainedVersions, VersionRetention.Hours())
 	case len(next.encodedManifest) > maxManifestBytes:
 		return refuse("the list of contracts, versions and approvals would exceed %d bytes", maxManifestBytes)
@@ -206,10 +206,18 @@ func addVersion(entry *wire.ContractEntry, digest []byte, env *Environment) {
 		LogTimeOffsetNs: env.LogTimeOffsetNs, HasFormat2Dialect: env.Rules.HasCorrectedDialect,
 	}
 	entry.Versions, entry.Approvals = dropExpiredVersions(append(slices.Clone(entry.Versions), version), env), nil
-	// The log time of a quiet collection lags. Outcomes expire by log time, so only the limit drops versions earlier.
-	if len(entry.Versions) > MaxRetainedVersions && env.Rules.LimitsVersionsByTimestamp && env.TimestampNs-entry.Versions[1].TimestampNs > int64(VersionRetention) {
-		entry.Versions = entry.Versions[1:]
+}
+
+// countLimitedVersions returns how many of the listed versions count towards MaxRetainedVersions. Outcomes expire by log time,
+// so only that removes a version from the list. It lags in a quiet collection, so the limit uses the timestamps.
+func countLimitedVersions(versions []*wire.ContractVersion, env *Environment) int {
+	count := len(versions)
+	for index := 1; index < len(versions) && env.Rules.LimitsVersionsByTimestamp; index++ {
+		if env.TimestampNs-versions[index].TimestampNs > int64(VersionRetention) {
+			count--
+		}
 	}
+	return count
 }
 
 func dropExpiredVersions(versions []*wire.ContractVersion, env *Environment) []*wire.ContractVersion {

@@ -48,3 +48,17 @@ func TestLimitOfVersionsCountsHoursSinceFormat4(t *testing.T) {
 		}
 	})
 }
+
+// A retry needs each version whose outcomes have not expired, which they do by log time.
+func TestClockErrorRemovesNoVersionFromTheList(t *testing.T) {
+	const clockError = int64(3 * 24 * time.Hour)
+	c := newTestChain()
+	for version := range MaxRetainedVersions {
+		c.install("reports", fmt.Sprint("VERSION = ", version))
+	}
+	c.env.TimestampNs, c.env.LogTimeOffsetNs = c.env.TimestampNs+clockError, c.env.LogTimeOffsetNs-clockError
+	c.install("reports", "VERSION = -1")
+	if versions := c.env.Registry.manifest.Contracts[0].Versions; versions[0].Number != 1 || len(versions) != MaxRetainedVersions+1 {
+		t.Errorf("the list has %d versions from number %d, expected all", len(versions), versions[0].Number)
+	}
+}

@@ -150,7 +150,7 @@ type Rules struct {
 	RefusesUnreachedPositions bool
 	// ProtectsFromPurges: a protected key can be purged only if its contract declares it purgeable.
 	ProtectsFromPurges bool
-	// LimitsVersionsByTimestamp: a contract at the limit of versions drops those that are old by timestamp, although not in log time.
+	// LimitsVersionsByTimestamp: the limit of a contract's versions omits those that are old by timestamp, although not in log time.
 	LimitsVersionsByTimestamp bool
 	// StoresOnlyLiteralRejections: a message's record keeps the text of its rejection only if that is a part of the contract's source.
 	StoresOnlyLiteralRejections bool

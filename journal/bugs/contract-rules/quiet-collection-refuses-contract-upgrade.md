@@ -6,9 +6,11 @@
 
 **Cause.** Replaced versions expire by log time, which advances by at most 10 minutes per block.
 
-**Fix.** In format 4, a contract at the limit also drops its oldest version if that was replaced over 48 hours earlier by timestamp. Below the limit the log time
-still decides, because outcomes expire by it. In format 3 the refusal is a signed result, and the manual says how to advance the log time.
+**Fix.** In format 4, the limit counts only the versions that were replaced within 48 hours by timestamp. The log time still decides which
+stay listed, because outcomes expire by it. In format 3 the refusal is a signed result, and the manual says how to advance the log time.
 
-**Cost.** None.
+**Failed attempt.** A contract at the limit dropped its oldest version by timestamp, [which a clock error falsifies](clock-error-drops-contract-version.md).
+
+**Cost.** A quiet collection lists more versions: 289 with one upgrade a day. The limit of the list's size still applies.
 
 **Test.** `TestLimitOfVersionsCountsHoursSinceFormat4`.
