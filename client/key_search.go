@@ -52,7 +52,7 @@ func (s *keySearch) queryShards(shards uint64) {
 func (s *keySearch) addAnswer(answer shardAnswer) error {
 	s.pendingShards &^= 1 << answer.shard
 	switch failure, _ := errors.AsType[*QueryError](answer.err); {
-	case failure != nil && failure.isRefusal && (failure.Reason == ReasonUnauthorized || failure.Reason == ReasonHistoryPruned):
+	case failure != nil && failure.provesOutcome():
 		s.use.addOutcome(answer.shard, undisclosedPosition)
 	case answer.err != nil:
 		return s.resolver.convertLookupError(answer.shard, answer.err)
@@ -62,6 +62,11 @@ func (s *keySearch) addAnswer(answer shardAnswer) error {
 		s.use.addExecution(answer.shard, answer.outcome.Executions[0])
 	}
 	return nil
+}
+
+// provesOutcome reports whether an outcome query has failed because it found an outcome that it cannot disclose.
+func (e *QueryError) provesOutcome() bool {
+	return e.isRefusal && (e.Reason == ReasonUnauthorized || e.Reason == ReasonHistoryPruned)
 }
 
 func (u *keyUse) addExecution(shard int, execution Execution) {

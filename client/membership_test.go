@@ -62,6 +62,29 @@ func TestAddedMemberCallsAContractThatWasUpgradedBeforeItJoined(t *testing.T) {
 	})
 }
 
+func TestAddedMemberFindsAMessageDespiteSourcesThatItLacks(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	runSupplyChain(t, ledger.CurrentFormat, 0, func(s *supplyChain) {
+		for _, source := range []string{"# first\n", "# second\n"} {
+			for _, company := range s.members[sourceName] {
+				require.Value(s.companyClients[company].ApproveContract(s.newContext(time.Minute), sourceName, Contract{Name: "audit", Source: []byte(source)}))
+			}
+		}
+		shipment := s.shipLot("lot")
+		s.requireDelivery(shipment, MessageAccepted, nil)
+		s.addMember(sourceName, hospitalID)
+		s.members[sourceName] = append(s.members[sourceName], hospitalID)
+		for _, company := range s.members[sourceName] {
+			s.companyClients[company] = s.openCurrentClient(company)
+		}
+		s.installContract(sourceName, s.lotsSource)
+		if messages, err := s.openCurrentClient(hospitalID).DeliverMessages(s.newContext(time.Minute), shipment); err != nil || messages[0].Status != MessageSent {
+			s.t.Errorf("the message is %s with the error %v, expected sent", messages[0].Status, err)
+		}
+	})
+}
+
 func TestReadOfTooManyDependenciesIsNotSent(t *testing.T) {
 	runLedger(t, ledger.Format3, func(t *testing.T, l *simulatedLedger) {
 		c := l.openClient()

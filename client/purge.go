@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"time"
 )
@@ -12,15 +13,28 @@ func (c *call) needsPurgeCheck() bool {
 }
 
 // checkPurges returns a *NotSentError if a contract protects a purged key, or if the contracts cannot be read.
+// A retry is exempt, since the protection may have followed its first attempt.
 func (c *call) checkPurges() error {
 	if !c.needsPurgeCheck() {
 		return nil
 	}
 	// The executors answer a credential that may not read the contracts with their own reason.
-	if err := c.findProtectedPurge(); err != nil && getQueryReason(err) != ReasonUnauthorized && c.needsPurgeCheck() {
+	if err := c.findProtectedPurge(); err != nil && getQueryReason(err) != ReasonUnauthorized && c.needsPurgeCheck() && !c.hasStoredOutcome() {
 		return &NotSentError{Cause: err}
 	}
 	return nil
+}
+
+// hasStoredOutcome reports whether the idempotency key has an outcome. The executors then answer from that, and purge nothing.
+func (c *call) hasStoredOutcome() bool {
+	if c.hasFreshKey {
+		return false
+	}
+	outcome, err := c.owner.GetOutcome(c.ctx, c.target.Name, string(c.transaction.IdempotencyKey))
+	if failure, isQueryError := errors.AsType[*QueryError](err); isQueryError {
+		return failure.provesOutcome()
+	}
+	return err == nil && len(outcome.Executions) > 0
 }
 
 func (c *call) findProtectedPurge() error {

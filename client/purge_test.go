@@ -3,9 +3,13 @@ package client
 import (
 	"errors"
 	"testing"
+	"time"
 
+	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/wire"
 )
 
 func TestPurgeOfProtectedKeyIsNotSentInFormat3(t *testing.T) {
@@ -23,5 +27,23 @@ func TestPurgeOfProtectedKeyIsNotSentInFormat3(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestRetryOfAppliedPurgeGetsItsReceiptAfterTheKeyIsProtected(t *testing.T) {
+	runLedger(t, ledger.Format3, func(t *testing.T, l *simulatedLedger) {
+		l.runLocked(func() {
+			operator, retention := l.world.GetOperator(1), &wire.VersionRetention{Revision: 1, Seconds: 1 << 20, PurgingCompanies: []uint32{1}}
+			operator.ApproveChanges(ledger.NewRetentionChange(l.world.FindCollection("a").ID, retention))
+			operator.UpdateNodes(func(n *sim.Node) bool { return n.ID.Role() == ledger.RoleOrderer })
+		})
+		time.Sleep(time.Minute)
+		c := l.openProfile(provision.ClientSpec{Name: "purger", Roles: []string{"purger"}})
+		purge := Transaction{Collection: "a", IdempotencyKey: "first", Operations: []Operation{Purge("recall/42")}}
+		first := l.requireApplied(c, purge)
+		l.installSource(`PROTECTED_PREFIXES = ["recall/"]`)
+		l.requireOnlyExecution(c, purge, first)
+		purge.IdempotencyKey = "second"
+		l.requireStatus(l.submitPayment(c, purge), StatusNotSent)
 	})
 }
