@@ -31,7 +31,7 @@ func TestPurgeOfProtectedKeyIsNotSentInFormat3(t *testing.T) {
 }
 
 func TestRetryOfAppliedPurgeGetsItsReceiptAfterTheKeyIsProtected(t *testing.T) {
-	runLedger(t, ledger.Format3, func(t *testing.T, l *simulatedLedger) {
+	runLedger(t, ledger.Format3, func(_ *testing.T, l *simulatedLedger) {
 		l.runLocked(func() {
 			operator, retention := l.world.GetOperator(1), &wire.VersionRetention{Revision: 1, Seconds: 1 << 20, PurgingCompanies: []uint32{1}}
 			operator.ApproveChanges(ledger.NewRetentionChange(l.world.FindCollection("a").ID, retention))
