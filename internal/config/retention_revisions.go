@@ -20,25 +20,36 @@ type RetentionRevisions map[string]uint64
 
 // LoadRetentionRevisions returns nil for an update without any, such as one of v0.3.0.
 func LoadRetentionRevisions(updateDirectory string) (revisions RetentionRevisions, _ error) {
-	path := filepath.Join(updateDirectory, RetentionRevisionsName)
-	content, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(content, &revisions)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("load %s: %w", path, err)
-	}
-	return revisions, nil
+	err := loadUpdateFile(updateDirectory, RetentionRevisionsName, &revisions)
+	return revisions, err
 }
 
 // Save adds r to the update in updateDirectory.
 func (r RetentionRevisions) Save(updateDirectory string) error {
-	if len(r) == 0 {
+	return saveUpdateFile(updateDirectory, RetentionRevisionsName, r)
+}
+
+// loadUpdateFile leaves value unchanged if the update has no JSON file with name.
+func loadUpdateFile(updateDirectory, name string, value any) error {
+	path := filepath.Join(updateDirectory, name)
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(content, value)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("load %s: %w", path, err)
+	}
+	return nil
+}
+
+// saveUpdateFile writes no file for an empty map.
+func saveUpdateFile[M ~map[K]V, K comparable, V any](updateDirectory, name string, entries M) error {
+	if len(entries) == 0 {
 		return nil
 	}
-	content, err := json.Marshal(r)
+	content, err := json.Marshal(entries)
 	if err != nil {
 		return err
 	}
-	return durable.ReplaceFile(filepath.Join(updateDirectory, RetentionRevisionsName), content, 0o600)
+	return durable.ReplaceFile(filepath.Join(updateDirectory, name), content, 0o600)
 }

@@ -44,6 +44,8 @@ type Authority struct {
 	Lifetime time.Duration
 	// Revision orders the certificates that it issues to a node.
 	Revision uint64
+	// RevisionTag, unless empty, tells those from the certificates that another copy of the company directory issues in that revision.
+	RevisionTag []byte
 
 	parsed *x509.Certificate
 	key    ed25519.PrivateKey
@@ -110,7 +112,7 @@ func (a *Authority) IssueNode(
 	}
 	template.DNSNames, template.ExtKeyUsage = []string{SharedServerName, FormatServerName(node)}, append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	var err error
-	if template.SerialNumber, err = generateSerialNumber(random, a.Revision); err != nil {
+	if template.SerialNumber, err = a.generateSerialNumber(random, node); err != nil {
 		return nil, err
 	}
 	return a.issueIdentity(random, template, now)

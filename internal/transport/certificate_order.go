@@ -7,16 +7,64 @@ import (
 	"io"
 	"math/big"
 	"slices"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
 )
 
 // The serial number of a node's certificate is revisionMarker, the company directory's revision in 8 bytes, and 6 random bytes.
-// That of an earlier release is random.
+// If the revision has a tag, the last 4 of those are a hash of it. The serial number of an earlier release is random.
 const revisionMarker = "cordon"
 
-func generateSerialNumber(random io.Reader, revision uint64) (*big.Int, error) {
+const serialNumberBytes, tagHashBytes = len(revisionMarker) + 8 + 6, 4
+
+func (a *Authority) generateSerialNumber(random io.Reader, node ledger.NodeID) (*big.Int, error) {
 	suffix := make([]byte, 6)
 	_, err := io.ReadFull(random, suffix)
-	return new(big.Int).SetBytes(slices.Concat(binary.BigEndian.AppendUint64([]byte(revisionMarker), revision), suffix)), err
+	serial := slices.Concat(binary.BigEndian.AppendUint64([]byte(revisionMarker), a.Revision), suffix)
+	if len(a.RevisionTag) > 0 {
+		copy(serial[serialNumberBytes-tagHashBytes:], hashRevisionTag(serial, node, a.RevisionTag))
+	}
+	return new(big.Int).SetBytes(serial), err
+}
+
+// hashRevisionTag covers node and the random bytes of serial, so that serial numbers still differ.
+func hashRevisionTag(serial []byte, node ledger.NodeID, tag []byte) []byte {
+	hash := ledger.ComputeHash("revision tag", slices.Concat(serial[:serialNumberBytes-tagHashBytes], binary.BigEndian.AppendUint32(nil, uint32(node)), tag))
+	return hash[:tagHashBytes]
+}
+
+// HasOtherRevisionTag reports whether tags has a tag for the revision of the DER certificate of node, and the certificate lacks it.
+// certificateRevision applies if the certificate names no revision.
+func HasOtherRevisionTag(encoded []byte, node ledger.NodeID, certificateRevision uint64, tags map[uint64][]byte) bool {
+	certificate, err := x509.ParseCertificate(encoded)
+	if err != nil {
+		return false
+	}
+	revision, found := findCertificateRevision(certificate)
+	if serial := certificate.SerialNumber.Bytes(); found && len(serial) == serialNumberBytes {
+		return tags[revision] != nil && !bytes.HasSuffix(serial, hashRevisionTag(serial, node, tags[revision]))
+	}
+	return tags[certificateRevision] != nil
+}
+
+// GetCertificateLifetime returns the Authority.Lifetime of a DER certificate, or zero if that is malformed.
+func GetCertificateLifetime(encoded []byte) time.Duration {
+	certificate, err := x509.ParseCertificate(encoded)
+	if err != nil {
+		return 0
+	}
+	return certificate.NotAfter.Sub(certificate.NotBefore) - certificateBackdating
+}
+
+// DescribeNodeCertificate returns the revision, which may be zero, and the lifetime of a DER certificate. isValid is false unless the authority has issued it to a node.
+func (a *Authority) DescribeNodeCertificate(encoded []byte) (revision uint64, lifetime time.Duration, isValid bool) {
+	certificate, err := x509.ParseCertificate(encoded)
+	if err != nil || certificate.CheckSignatureFrom(a.parsed) != nil || !slices.Contains(certificate.DNSNames, SharedServerName) {
+		return 0, 0, false
+	}
+	revision, _ = findCertificateRevision(certificate)
+	return revision, GetCertificateLifetime(encoded), true
 }
 
 func findCertificateRevision(certificate *x509.Certificate) (revision uint64, found bool) {

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/daemon"
@@ -65,6 +66,8 @@ type state struct {
 	Collections map[string]*collectionState `json:"collections"`
 	// Revision is the number of the last update.
 	Revision uint64 `json:"revision"`
+	// RevisionTags lacks the revisions of version 0.3.0, and those before the last RecoverState.
+	RevisionTags config.RevisionTags `json:"revision_tags,omitempty"`
 	// RevisionGap is the number of revisions that the next update skips.
 	RevisionGap uint64 `json:"revision_gap,omitempty"`
 	// ReshareRequest is the encoded wire.ReshareRequest of the resharing in progress, if any.
@@ -271,7 +274,7 @@ func (d *Directory) loadState() error {
 	}) {
 		return fmt.Errorf("%s is damaged: its keys do not match its parameters", path)
 	}
-	tlsAuthority.Lifetime, tlsAuthority.Revision = s.CertificateLifetime, s.Revision
+	tlsAuthority.Lifetime, tlsAuthority.Revision, tlsAuthority.RevisionTag = s.CertificateLifetime, s.Revision, s.RevisionTags[s.Revision]
 	d.company = &provision.Company{
 		Parameters: parameters, Manifest: s.Manifest.Company, TLSAuthority: tlsAuthority, AuthoritySeed: s.AuthoritySeed, Clusters: s.Clusters,
 		RefusedKeyCount: s.RefusedKeyCount, ReleaseKeys: s.ReleaseKeys,

@@ -1,12 +1,18 @@
 package company
 
 import (
+	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"pinegate.example/cordon/internal/deploy/nodestate"
 	"pinegate.example/cordon/internal/deploy/wiring"
+	"pinegate.example/cordon/internal/transport"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // backUpDirectory returns a function that restores the directory of company a to its present state.
@@ -57,6 +63,45 @@ func TestOldDirectoryCannotRevertLogRetention(t *testing.T) {
 		c.updateNodes("shortened", firstOrderer)
 		c.updateNodes("next", nodes...)
 		c.requireLogRetention(firstExecutor, time.Hour)
+	}
+}
+
+func TestOldDirectoryCannotRevertLifetimeWiringOrAddresses(t *testing.T) {
+	t.Parallel()
+	for setting, changeSetting := range map[string]func(ceremony) UpdateOptions{
+		"the certificate lifetime": func(ceremony) UpdateOptions { return UpdateOptions{CertificateLifetime: 2400 * time.Hour} },
+		"the wiring":               func(ceremony) UpdateOptions { return UpdateOptions{Inventory: parseInventory("operator_port: 7401")} },
+		"the address of b-s0-orderer1": func(c ceremony) UpdateOptions {
+			c.publishPartnerPort(7777)
+			return UpdateOptions{}
+		},
+	} {
+		c, nodes := startBundledCeremony(t), allOrderers[:3]
+		c.updateNodes("common", nodes...)
+		restore := c.backUpDirectory()
+		options := changeSetting(c)
+		c.writeUpdatesWith("lost", options)
+		for _, node := range nodes {
+			c.requireNoError(c.applyUpdate("lost", node))
+		}
+		expected := c.readConfig(firstOrderer)
+		// An update would otherwise read the partner's new manifest.
+		c.requireNoError(os.RemoveAll(c.exchange))
+
+		restore()
+		c.updateNodes("first")
+		c.updateNodes("stale", allOrderers[3])
+		c.requireError(c.applyUpdate("stale", firstOrderer), "it changes "+setting)
+		restore()
+		c.requireNoError(c.recoverFromNodes(nodes...))
+		c.updateNodes("recovered", nodes...)
+		actual := c.readConfig(firstOrderer)
+		if transport.GetCertificateLifetime(actual.Tls.Certificate) != transport.GetCertificateLifetime(expected.Tls.Certificate) ||
+			actual.OperatorAddress != expected.OperatorAddress || !slices.EqualFunc(actual.Peers, expected.Peers, func(a, b *wire.Endpoint) bool { return proto.Equal(a, b) }) {
+			t.Errorf("the recovered directory has reverted %s", setting)
+		}
+		c.writeUpdatesWith("later", UpdateOptions{CertificateLifetime: time.Hour})
+		c.requireNoError(c.applyUpdate("later", firstOrderer))
 	}
 }
 

@@ -65,7 +65,8 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 	}
 	d.adoptManifest(source.Directory.Companies[index])
 	d.setReleaseKeys(source.Directory.ReleaseKeys)
-	d.state.Revision, d.state.RevisionGap = source.Revision, skippedRevisionCount
+	d.adoptCertificateLifetime(files, source.Revision)
+	d.state.Revision, d.state.RevisionGap, d.state.RevisionTags = source.Revision, skippedRevisionCount, nil
 	// Survivors may have seen the serial of an unfinished resharing. Each recovery from one backup skips more serials.
 	d.state.ReshareSerial = max(d.state.ReshareSerial, uint32(d.env.Now.Unix())) + uint32(d.state.Revision)
 	d.state.ReshareRequest, d.state.Inventory, d.state.ReshareInventory = nil, nil, nil

@@ -40,7 +40,7 @@ func (d *Directory) recordIssuedRetentions(revision uint64) {
 	}
 }
 
-// saveUpdate writes update and its RetentionRevisions to the directory path.
+// saveUpdate writes update, its RetentionRevisions and its RevisionTags to the directory path.
 func (d *Directory) saveUpdate(path string, update *wire.NodeUpdate) error {
 	revisions := config.RetentionRevisions{}
 	for name, c := range d.state.Collections {
@@ -51,7 +51,7 @@ func (d *Directory) saveUpdate(path string, update *wire.NodeUpdate) error {
 	if err := config.SaveNodeUpdate(path, update); err != nil {
 		return err
 	}
-	return revisions.Save(path)
+	return errors.Join(revisions.Save(path), d.state.RevisionTags.Save(path))
 }
 
 // Retain approves retention for the named collection, and returns the company's last revision of the version retention.

@@ -113,7 +113,9 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 			c.UnstartedGeneration = &generation
 		}
 	}
-	d.advanceRevision()
+	if err := d.advanceRevision(); err != nil {
+		return 0, err
+	}
 	return d.state.Revision, d.commitUpdates(options.OutputDirectory, func(stagingDirectory string) error {
 		for _, node := range nodes {
 			if node == options.replaced {
@@ -147,10 +149,11 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 	})
 }
 
-func (d *Directory) advanceRevision() {
+func (d *Directory) advanceRevision() error {
 	d.state.Revision, d.state.RevisionGap, d.state.LaterRevisions = d.state.Revision+d.state.RevisionGap+1, 0, nil
 	d.company.TLSAuthority.Revision = d.state.Revision
 	d.recordIssuedRetentions(d.state.Revision)
+	return d.addRevisionTag()
 }
 
 func (d *Directory) hasKey(node ledger.NodeID) bool {

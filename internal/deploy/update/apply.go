@@ -86,6 +86,9 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 		if merged, err = mergeConfig(stored, update, approvals, retentionRevisions); err == nil {
 			err = checkApprovedKeys(merged, approvals)
 		}
+		if err == nil && update.RestorePlan == nil {
+			err = checkReplacedSettings(stored, merged, updateDirectory)
+		}
 		if err == nil && !hasChecksum {
 			err = checkStoredSecrets(merged, approvals)
 		}
@@ -163,7 +166,7 @@ func findGeneration(nodeConfig *wire.NodeConfig, node ledger.NodeID) uint32 {
 func removeUpdate(directory string) error {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), config.UpdateGenesisPrefix) || entry.Name() == config.RetentionRevisionsName {
+		if strings.HasPrefix(entry.Name(), config.UpdateGenesisPrefix) || entry.Name() == config.RetentionRevisionsName || entry.Name() == config.RevisionTagsName {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -85,6 +86,27 @@ func checkSettingsKept(current *wire.NodeConfig, earlier, later *ledger.Director
 		return errors.New("it trusts a retired orderer key that the node refuses")
 	}
 	return nil
+}
+
+// checkReplacedSettings covers the settings that every update replaces, so that an earlier value shows no gap. It lets
+// an update change them only if the same copy of the company directory has issued the node's certificate.
+func checkReplacedSettings(current, merged *wire.NodeConfig, updateDirectory string) error {
+	tags, err := config.LoadRevisionTags(updateDirectory)
+	if err != nil || !transport.HasOtherRevisionTag(current.Tls.GetCertificate(), ledger.NodeID(current.Node), current.Revision, tags) {
+		return err
+	}
+	var setting string
+	switch {
+	case transport.GetCertificateLifetime(current.Tls.GetCertificate()) != transport.GetCertificateLifetime(merged.Tls.GetCertificate()):
+		setting = "the certificate lifetime"
+	case len(listMovedPeers(current, merged)) > 0:
+		setting = "the address of " + listMovedPeers(current, merged)[0]
+	case !proto.Equal(current.Wiring, merged.Wiring) || !slices.Equal(current.ListenAddresses, merged.ListenAddresses) || current.OperatorAddress != merged.OperatorAddress:
+		setting = "the wiring"
+	default:
+		return nil
+	}
+	return explainOldCopy(fmt.Errorf("it changes %s, and does not follow the node's revision %d", setting, current.Revision))
 }
 
 func describeChange(change *ledger.Change) string {

@@ -1,0 +1,39 @@
+package company
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+
+	"pinegate.example/cordon/internal/config"
+)
+
+// A node whose last revision is older than the last maxRevisionTagCount cannot tell which copy of the directory has issued it.
+const maxRevisionTagCount, revisionTagBytes = 256, 12
+
+// addRevisionTag gives the current revision a new tag, which the nodes' certificates then carry.
+func (d *Directory) addRevisionTag() error {
+	tag, tags := make([]byte, revisionTagBytes), config.RevisionTags{}
+	if _, err := io.ReadFull(d.env.Random, tag); err != nil {
+		return fmt.Errorf("generate the tag of revision %d: %w", d.state.Revision, err)
+	}
+	maps.Copy(tags, d.state.RevisionTags)
+	maps.DeleteFunc(tags, func(revision uint64, _ []byte) bool { return revision+maxRevisionTagCount <= d.state.Revision })
+	tags[d.state.Revision], d.state.RevisionTags, d.company.TLSAuthority.RevisionTag = tag, tags, tag
+	return nil
+}
+
+// adoptCertificateLifetime takes the lifetime of the latest certificate in files that the directory does not know, and
+// the shortest among equally late ones. One node suffices, because the company's authority has signed it.
+func (d *Directory) adoptCertificateLifetime(files []configFile, agreedRevision uint64) {
+	authority, latestRevision := d.company.TLSAuthority, d.state.Revision
+	for _, file := range files {
+		revision, lifetime, isValid := authority.DescribeNodeCertificate(file.Tls.GetCertificate())
+		// A certificate of version 0.3.0 names no revision.
+		revision = cmp.Or(revision, min(file.Revision, agreedRevision))
+		if isValid && revision > d.state.Revision && (revision > latestRevision || revision == latestRevision && lifetime < authority.Lifetime) {
+			latestRevision, d.state.CertificateLifetime, authority.Lifetime = revision, lifetime, lifetime
+		}
+	}
+}
