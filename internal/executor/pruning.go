@@ -52,13 +52,19 @@ type pruningRound struct {
 	failedRevision uint64
 }
 
+// isObsolete reports whether a later base replaces the target. Readers that lag must still pass the target, or they might never pass
+// any base. But one that cannot read the collection waits for the target's timestamp, which a corrected clock may not reach for years.
+func (s *pruner) isObsolete(later *wire.Snapshot) bool {
+	return s.isDeferred || s.readerIndex < len(s.readers) && later.Base.TimestampNs < s.target.Base.TimestampNs
+}
+
 // advancePruning starts the next step toward the installation of the last certified base.
 func (p *pipeline) advancePruning() {
 	s, certified := &p.pruner, p.progress.schedule.GetCertified()
 	if certified.GetBase() == nil || s.hasJob || s.pauseTimer.IsRunning() || p.replica.IsFetching() || !p.hasGenesis {
 		return
 	}
-	if s.target == nil || s.isDeferred && certified.Height > s.target.Height {
+	if s.target == nil || certified.Height > s.target.Height && s.isObsolete(certified) {
 		if height := p.worker.getBase().GetHeight(); certified.Height < height || certified.Height == height && !p.lacksNeededHistory() {
 			return
 		}

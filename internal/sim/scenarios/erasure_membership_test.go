@@ -28,3 +28,18 @@ func TestKnownBugRemovedMembersInDependentBlockErasure(t *testing.T) {
 	s.requireNoError(s.RunUntil(4*time.Minute, "the erasure after the closure", isErased))
 	require.ExpectFailure(t, violation, "the removed members that can read them in "+strings.ReplaceAll(dependent.Name, "+", `\+`))
 }
+
+// The dependent still has the removed member, so it passes a base by its timestamps.
+func TestErasureResumesAfterCorrectedClockError(t *testing.T) {
+	s := startSingleNodeTiers(t, ledger.CurrentFormat, "a+b+c", "a+c")
+	all, executor := s.FindCollection("a+b+c"), firstCluster.Executor(0)
+	s.commitBlocks(all, 1)
+	s.removeAllBut(all, 1, 2)
+	s.setOrdererClocks(100 * 24 * time.Hour)
+	s.retainVersions(2*time.Second, 1, 2)
+	s.requireNoError(s.RunUntil(3*time.Minute, "a certified base", func() bool { return s.getStatus(ledger.ClusterID{Company: 2}.Executor(0), all).ErasedPosition > 0 }))
+	s.requireTrue(s.getStatus(executor, all).ErasedPosition == 0, "the dependent has passed the base before the correction")
+	s.setOrdererClocks(0)
+	position := s.getCommittedTip(all).GetLastPosition()
+	s.requireNoError(s.RunUntil(10*time.Minute, "the erasure", func() bool { return s.getStatus(executor, all).ErasedPosition >= position }))
+}
