@@ -80,10 +80,10 @@ func loadRecordOfPosition(store *records.Store, collection, firstHeight, lastHei
 	return record, errors.Join(err, record.UnmarshalVT(encoded))
 }
 
-// checkLostPurges returns an error if the restart of plan abandons a purge in store that no report has shown to the plan.
+// checkLostPurges returns an error if a restart abandons a purge in store that no report has shown to the plan.
 // A report of version 0.3.0 lists no purge.
 func checkLostPurges(store *records.Store, collection *ledger.Collection, plan *wire.CollectionPlan) error {
-	if plan.Restart == nil {
+	if len(collection.Restarts) == 0 {
 		return nil
 	}
 	progress, err := ReadProgress(store, collection.ID)
@@ -94,7 +94,8 @@ func checkLostPurges(store *records.Store, collection *ledger.Collection, plan *
 	if errors.Is(err, records.ErrHistoryMissing) {
 		return nil // Such a store has no complete state, and yields no report.
 	}
-	if err == nil && position > max(collection.Restarts.GetLast().GetLastPosition(), plan.ReportedPurgePosition) {
+	isLost := collection.Restarts.IsLost(position) || plan.Restart != nil && position > collection.Restarts.GetLast().GetLastPosition()
+	if err == nil && isLost && position > plan.ReportedPurgePosition {
 		err = fmt.Errorf("the restore would undo the purge at position %d, which no report lists; run \"cordon node report\" on this executor, and add that report", position)
 	}
 	return err

@@ -37,19 +37,24 @@ func ApplyRestorePlan(backend kv.Store, directory *ledger.Directory, plan *wire.
 	if err != nil {
 		return err
 	}
-	keptHeight := ledger.GetCheckpointHeight(plan.Checkpoint)
+	// The restart may be that of an earlier plan, which this one has replaced before the executor ran.
+	keptHeight, restart := ledger.GetCheckpointHeight(plan.Checkpoint), collection.Restarts.FindFirstAfter(stored.Position)
+	if restart == nil && plan.Restart != nil {
+		restart = collection.Restarts.GetLast()
+	}
 	canResume, err := canRepeatReleases(store, plan.Collection, keptHeight+1, stored.Height)
-	if err != nil || canResume && plan.Restart == nil {
+	if err != nil || canResume && restart == nil {
 		return err
 	}
-	if plan.Restart != nil {
+	if restart != nil {
 		if err := store.DiscardReplayTarget(plan.Collection); err != nil {
 			return err
 		}
 		// Even then, an interrupted state transfer may have left abandoned blocks above the stored progress.
-		if canResume && stored.Height <= collection.Restarts.GetLast().GetHeight() {
+		if canResume && stored.Height <= restart.Height {
 			keptHeight = max(keptHeight, stored.Height)
 		}
+		keptHeight = min(keptHeight, restart.Height)
 		if err := checkKeptBlock(store, directory, collection, min(keptHeight, stored.Height)); err != nil {
 			return err
 		}

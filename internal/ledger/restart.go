@@ -48,6 +48,14 @@ func (r Restarts) IsLost(position uint64) bool {
 	})
 }
 
+// FindFirstAfter returns the first restart that a log which ends at position has not passed, or nil.
+func (r Restarts) FindFirstAfter(position uint64) *wire.Restart {
+	if index := slices.IndexFunc(r, func(restart *wire.Restart) bool { return position < restart.NextPosition-1 }); index >= 0 {
+		return r[index]
+	}
+	return nil
+}
+
 // SpansRestart reports whether two positions of a log are further apart than its transactions can take it.
 // The earlier one may be lost, and so be later than the position from which the restart has skipped.
 func SpansRestart(earlier, later uint64) bool {

@@ -177,8 +177,8 @@ func (d *disaster) findBackedUpPosition() uint64 {
 	return slices.Min(positions)
 }
 
-func (d *disaster) restoreNodes() {
-	startedAt, nodes := time.Now(), d.ListCompanyNodes("maker")
+// installUpdates restores the lost machines, and gives every node its part of the plan.
+func (d *disaster) installUpdates() {
 	for index, node := range d.lost {
 		require.NoError(d.t, os.Rename(d.getPath(d.name, "updates", node.Name, "config.json"), node.GetConfigPath()))
 		if node.ID.Role() != ledger.RoleFilter {
@@ -189,10 +189,14 @@ func (d *disaster) restoreNodes() {
 			}
 		}
 	}
-	for _, node := range nodes {
+	for _, node := range d.ListCompanyNodes("maker") {
 		d.runCommand("node apply --config %s %s", node.GetConfigPath(), d.getPath(d.name, "updates", node.Name))
 	}
-	if d.beforeStart != nil {
+}
+
+func (d *disaster) restoreNodes() {
+	startedAt, nodes := time.Now(), d.ListCompanyNodes("maker")
+	if d.installUpdates(); d.beforeStart != nil {
 		d.beforeStart()
 	}
 	// Some nodes are killed while they apply their plans.

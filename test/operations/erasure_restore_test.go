@@ -4,10 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
@@ -115,4 +120,57 @@ func TestSiteRestoreAfterErasureOfStagedValuesAndEvents(t *testing.T) {
 		t.Errorf("%q hold a purged value after the restore", paths)
 	}
 	c.CheckLogs()
+}
+
+// The executors' backup has a purge that the orderers' backup lacks, and its report omits that purge, as one of v0.3.0 does.
+func TestRepeatedRestoreListsThePurgeThatStoppedTheExecutors(t *testing.T) {
+	c := &consortium{Deployment: harness.Start(t, harness.NewWorkload(harness.Topology{Companies: []string{"maker"}, ShardCount: 1})), t: t}
+	c.runAs("maker", "collection retain --collection maker --log 30d --versions 30d --purgers maker")
+	c.updateNodes("maker")
+	c.waitForEpoch("maker", 0)
+	purger, executor, orderer := c.openClient("maker", "privacy", "--role purger"), c.FindNode("maker-s0-executor1"), c.FindNode("maker-s0-orderer1")
+	applyTransaction(t, purger, "maker", "", client.Put("patient", []byte("diagnosis")), client.Put("other", []byte("kept")))
+	c.runCommand("backup create-key --secret-key %s --public-key %s", c.getPath("recovery.key"), c.getPath("recovery.pub"))
+	first := c.newDisaster("first", func(local.Node) bool { return true })
+	c.WaitForConvergence()
+	c.runCommand("node backup --config %s --output %s", orderer.GetConfigPath(), first.getBackupPath(orderer))
+	applyTransaction(t, purger, "maker", "", client.Purge("patient"))
+	c.WaitForConvergence()
+	c.runCommand("node backup --config %s --output %s", executor.GetConfigPath(), c.getPath("executors"))
+	report := require.Value(config.LoadStoreReport(c.getPath("executors", "report.json")))
+	report.Collections[0].Purges = nil
+	require.NoError(t, config.SaveStoreReport(c.getPath("first", "executors.json"), report))
+
+	position := require.Value(config.LoadStoreReport(filepath.Join(first.getBackupPath(orderer), "report.json"))).Collections[0].Position
+	c.runAs("maker", "%s --accept-loss-after maker:%d", first.destroyMachines(), position)
+	require.NoError(t, os.Rename(c.getPath("executors"), first.getBackupPath(executor)))
+	first.installUpdates()
+	executors := c.SelectNodes(func(node local.Node) bool { return node.ID.Role() == ledger.RoleExecutor })
+	for _, node := range executors {
+		expectFailure(t, "would undo the purge", "node", "--config", node.GetConfigPath())
+	}
+	c.LaunchNodes(c.SelectNodes(func(node local.Node) bool { return node.ID.Role() != ledger.RoleExecutor })...)
+	harness.WaitUntil(t, func() error {
+		for _, node := range c.SelectNodes(func(node local.Node) bool { return node.ID.Role() == ledger.RoleOrderer }) {
+			if status := c.GetCollectionStatuses(node)["maker"]; !ledger.SpansRestart(position, status.Position) {
+				return fmt.Errorf("%s has not delivered the restart: %+v", node.Name, status)
+			}
+		}
+		return nil
+	})
+	require.NoError(t, local.StopNodes(c.Nodes...))
+
+	second := c.newDisaster("second", func(local.Node) bool { return false })
+	if output := c.runAs("maker", "%s", second.destroyMachines()); !strings.Contains(output, `"patient"`) {
+		t.Fatalf("the second plan is %q, expected the key of the lost purge", output)
+	}
+	second.restoreNodes()
+	expectFailure(t, "unauthorized", "get", "maker", "patient", "--profile", c.GetClientProfilePath("maker", 0))
+	harness.WaitUntil(t, func() error {
+		if !time.Now().After(time.Unix(require.Value(config.ReadNodeConfig(orderer.GetConfigPath())).ClientSuspension.GetLastIssueSeconds()+1, 0)) {
+			return errors.New("the suspension covers a profile of this second")
+		}
+		return nil
+	})
+	applyTransaction(t, c.openClient("maker", "restored", "--role purger"), "maker", "", client.RequireEquals("other", []byte("kept")), client.Purge("patient"))
 }

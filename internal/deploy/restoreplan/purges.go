@@ -17,7 +17,7 @@ func (p *Plan) findLastLostPurge(shard int) (position uint64) {
 }
 
 func (p *Plan) isAbandoned(position uint64) bool {
-	return p.NeedsRestart && position > p.Tip.GetLastPosition()
+	return p.NeedsRestart && position > p.Tip.GetLastPosition() || p.Tip.Restarts.IsLost(position)
 }
 
 // HasLostPurges reports whether a store has a purge that the plan abandons.

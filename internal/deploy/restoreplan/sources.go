@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
@@ -55,10 +57,33 @@ func listSources(directory *ledger.Directory, collection *ledger.Collection, rep
 			}
 		}
 	}
-	slices.SortStableFunc(sources, func(a, b *source) int {
+	sources.sortByProgress()
+	sources.omitAbandonedBlocks()
+	sources.sortByProgress()
+	return sources, cmp.Or(sources.checkOneLog(), sources.selectRole(ledger.RoleOrderer).reconcileClaims())
+}
+
+func (l sourceList) sortByProgress() {
+	slices.SortStableFunc(l, func(a, b *source) int {
 		return cmp.Or(cmp.Compare(b.Position, a.Position), cmp.Compare(b.Height, a.Height))
 	})
-	return sources, cmp.Or(sources.checkOneLog(), sources.selectRole(ledger.RoleOrderer).reconcileClaims())
+}
+
+// omitAbandonedBlocks shortens the report of a stopped executor that has not applied a restart which the orderers have. Such an
+// executor refuses to start while no plan has listed its lost purges, and discards those blocks once one has.
+func (l sourceList) omitAbandonedBlocks() {
+	orderers := l.selectRole(ledger.RoleOrderer)
+	if len(orderers) == 0 {
+		return
+	}
+	for _, s := range l.selectRole(ledger.RoleExecutor) {
+		// A store that follows a superseded restart may leave the log at an earlier block.
+		restart := orderers[0].tip.Restarts.FindFirstAfter(s.Position)
+		if s.isSurvivor && restart != nil && s.Height > restart.Height && !ledger.SpansRestart(restart.LastPosition, s.Position) {
+			s.CollectionReport = proto.CloneOf(s.CollectionReport)
+			s.Height, s.Position = restart.Height, restart.LastPosition
+		}
+	}
 }
 
 // namesSeat reports whether an orderer has reported its seat, votes and vector. For an open shared collection, it usually has not.
