@@ -79,7 +79,8 @@ func (f *Files) isJSONLines(path string) bool {
 }
 
 func (f *Files) readFile(path string, visit visitFunc) error {
-	if f.HeaderLine != 0 && !slices.ContainsFunc(f.Paths, func(other string) bool { return !f.isJSONLines(other) }) {
+	hasCSVFile := slices.ContainsFunc(f.Paths, func(other string) bool { return !f.isJSONLines(other) })
+	if f.HeaderLine != 0 && !hasCSVFile {
 		return errors.New("--header-line needs a CSV file")
 	}
 	selection, err := f.selectLines(path)
@@ -91,7 +92,11 @@ func (f *Files) readFile(path string, visit visitFunc) error {
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	text, err := newTextReader(countingReader{file, &f.ReadBytes}, f.Encoding)
+	encodingName := f.Encoding
+	if hasCSVFile && f.isJSONLines(path) {
+		encodingName = "" // JSON Lines are UTF-8 by definition, so the option is meant for the CSV files.
+	}
+	text, err := newTextReader(countingReader{file, &f.ReadBytes}, encodingName)
 	if err != nil {
 		return err
 	}

@@ -106,3 +106,11 @@ func TestDuplicateNamesBothLines(t *testing.T) {
 		t.Errorf("error %v, expected lines 4 and 2", err)
 	}
 }
+
+func TestEncodingOfCSVFileDoesNotApplyToJSONLines(t *testing.T) {
+	files := writeFiles(t, Options{Encoding: "windows-1252"}, "export.jsonl", `{"key":"Zürich","value":"Genève"}`)
+	files.Paths = append(files.Paths, writeFiles(t, Options{}, "more.csv", "key,value\nb,\xe9\n").Paths...)
+	if records, err := readRecords(files); !strings.HasPrefix(records, "Zürich=Genève\n") || err != nil {
+		t.Errorf("the records are %q with the error %v, expected the export's unchanged", records, err)
+	}
+}
