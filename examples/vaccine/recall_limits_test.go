@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
@@ -11,10 +12,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/examples/vaccine/epcis"
 	"pinegate.example/cordon/examples/vaccine/eventstore"
+	"pinegate.example/cordon/examples/vaccine/supplychain"
 	"pinegate.example/cordon/test/harness"
 )
 
@@ -119,4 +122,22 @@ func TestRecallIsAlwaysShown(t *testing.T) {
 		}
 		requireRecall(t)
 	})
+}
+
+func TestWaitForRecallReturnsForRecordWithoutEvent(t *testing.T) {
+	consortium := writeFile(t, "{companies: [maker, hospital-a], orderer_faults: 0, executor_faults: 0, filter_faults: 0,"+
+		" collections: [{name: all, members: [maker, hospital-a]}]}")
+	directory := filepath.Join(harness.ReserveMachine(t), "deployment")
+	harness.StartCommand(t, nil, "dev", "up", "--foreground", "--dir", directory, "--config", consortium).WaitForOutput("nodes are ready")
+	ledger, err := client.Open(filepath.Join(directory, "clients", "maker", "0.json"))
+	requireNoError(t, err)
+	defer func() { _ = ledger.Close() }()
+	lot := supplychain.Lot{GTIN: "09521234000174", Number: "1"}
+	// Like an imported record, this one has no event.
+	_, err = ledger.Submit(t.Context(), client.Transaction{Collection: "all", Operations: []client.Operation{client.Put("lot/"+lot.GetID(), []byte("recalled"))}})
+	requireNoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err = supplychain.Company{Client: ledger}.WaitForRecall(ctx, lot)
+	requireNoError(t, err)
 }

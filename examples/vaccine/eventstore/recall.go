@@ -83,11 +83,13 @@ func (v *View) applyLotStatuses(ctx context.Context, t *tracer) error {
 	// recalledLots is indexed by event ID. A confirmed lot prevails if an event recalls several.
 	recalledLots := map[string]string{}
 	namesReleasedLot := map[string]bool{}
-	for _, lot := range slices.Sorted(maps.Keys(t.packLots)) {
-		status, err := v.getLotStatus(ctx, lot)
-		if err != nil {
-			return err
-		}
+	lots := slices.Sorted(maps.Keys(t.packLots))
+	statusByLot, err := v.getLotStatuses(ctx, lots)
+	if err != nil {
+		return err
+	}
+	for _, lot := range lots {
+		status := statusByLot[lot]
 		switch isConfirmed := t.packLots[lot]; string(status.Data) {
 		case "recalled":
 			isRecalled = isRecalled || isConfirmed
@@ -136,29 +138,40 @@ func (t *tracer) hasConfirmedPath(eventID string) bool {
 	return false
 }
 
-// getLotStatus returns the lot's record in the contract lots, or the zero value. A recall has its author and time,
-// unless the company lacks that history, as after a retention or its addition to the collection.
-func (v *View) getLotStatus(ctx context.Context, lot string) (client.Version, error) {
+// getLotStatuses returns the records of lots in the contract lots. A stale copy gives only its recalls, since any other lot may have been recalled since.
+func (v *View) getLotStatuses(ctx context.Context, lots []string) (statusByLot map[string]client.Version, err error) {
 	index := slices.IndexFunc(v.queries, func(query client.Query) bool { return query.Collection == lotCollection })
-	if index < 0 || len(lotPrefix+lot) > maxKeyBytes {
-		return client.Version{}, nil
+	if index < 0 {
+		return map[string]client.Version{}, nil
 	}
-	query := v.queries[index]
-	values, err := v.getValues(ctx, query, []string{lotPrefix + lot})
-	if err != nil {
-		return client.Version{}, err
-	}
-	if v.isStale[index] && string(values[0].Data) != "recalled" {
-		return client.Version{}, nil // The lot may have been recalled since.
-	}
-	if query.Limit = 1; string(values[0].Data) == "recalled" {
-		for version, err := range v.ledger.GetHistory(ctx, query, lotPrefix+lot) {
-			if !errors.Is(err, client.ErrHistoryPruned) {
-				return version, err
-			}
+	var keys []string
+	for _, lot := range lots {
+		if len(lotPrefix+lot) <= maxKeyBytes {
+			keys = append(keys, lotPrefix+lot)
 		}
 	}
-	return client.Version{Value: values[0], Author: client.Author{Company: makerCompany}}, nil
+	values, err := v.getValues(ctx, v.queries[index], keys)
+	statusByLot = map[string]client.Version{}
+	for keyIndex := 0; err == nil && keyIndex < len(values); keyIndex++ {
+		lot, value := strings.TrimPrefix(keys[keyIndex], lotPrefix), values[keyIndex]
+		if string(value.Data) == "recalled" {
+			statusByLot[lot], err = v.getRecall(ctx, v.queries[index], keys[keyIndex], value)
+		} else if !v.isStale[index] {
+			statusByLot[lot] = client.Version{Value: value}
+		}
+	}
+	return statusByLot, err
+}
+
+// getRecall adds the author and the time to value, unless the company lacks that history, as after a retention or its addition to the collection.
+func (v *View) getRecall(ctx context.Context, query client.Query, key string, value client.Value) (client.Version, error) {
+	query.Limit = 1
+	for version, err := range v.ledger.GetHistory(ctx, query, key) {
+		if !errors.Is(err, client.ErrHistoryPruned) {
+			return version, err
+		}
+	}
+	return client.Version{Value: value, Author: client.Author{Company: makerCompany}}, nil
 }
 
 // findRecallEntry returns the event that the transaction of recall captured, even if it is retracted.

@@ -154,7 +154,11 @@ func (t *tracer) visitInterval(current interval) error {
 	if err != nil {
 		return err
 	}
-	for _, next := range append(related, containers...) {
+	related = append(related, containers...)
+	if err := t.prefetchEntries(slices.DeleteFunc(slices.Clone(related), func(next interval) bool { return next.isMaterial })); err != nil {
+		return err
+	}
+	for _, next := range related {
 		if err := t.followInterval(next); err != nil {
 			return err
 		}

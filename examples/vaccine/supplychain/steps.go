@@ -85,7 +85,8 @@ func (c Company) WaitForRecall(ctx context.Context, lot Lot) (reason string, err
 	}
 	after, isRecalled := snapshot.Position, string(snapshot.Values[0].Data) == "recalled"
 	if isRecalled {
-		after = max(snapshot.Values[0].Position, 1) - 1
+		// The feed ends at the recall, which has no event if it was imported.
+		after, query.At = max(snapshot.Values[0].Position, 1)-1, &snapshot.Values[0].Position
 	}
 	for change, err := range c.Watch(ctx, query, key, after) {
 		if isRecalled && errors.Is(err, client.ErrHistoryPruned) {
