@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -35,13 +36,16 @@ func SignSubmission(signer crypto.Signer, body *wire.Submission) []byte {
 }
 
 // SubmissionVerifier checks that submissions are signed by the keys that their envelopes name. Only executors
-// can tell whose keys those are. It is safe for concurrent use, and its cache changes no verdict.
+// can tell whose keys those are. It is safe for concurrent use, and its caches change no verdict.
 type SubmissionVerifier struct {
 	suite crypto.Suite
 	keys  *lru.Cache[[crypto.PublicKeySize]byte, crypto.Verifier]
+	// valid has the digests of the recent submissions with a valid signature. During an overload, a voter gets each one
+	// in the batches of its client's retries, and each of those in several offers and proposals.
+	valid digestCache
 }
 
-// NewSubmissionVerifier returns a verifier with an empty cache of expanded keys.
+// NewSubmissionVerifier returns a verifier with empty caches.
 func NewSubmissionVerifier(suite crypto.Suite) *SubmissionVerifier {
 	keys, err := lru.New[[crypto.PublicKeySize]byte, crypto.Verifier](maxCachedSigningKeys)
 	if err != nil {
@@ -53,14 +57,24 @@ func NewSubmissionVerifier(suite crypto.Suite) *SubmissionVerifier {
 // VerifySubmissions reports for each submission whether it has the sizes of format 2 and a valid signature.
 // It verifies them in batches, and a verdict does not depend on the other submissions.
 func (v *SubmissionVerifier) VerifySubmissions(submissions []*Submission) []bool {
-	items := make([]crypto.SignedMessage, len(submissions))
+	verdicts, items := make([]bool, len(submissions)), make([]crypto.SignedMessage, 0, len(submissions))
+	indexes, digests := make([]int, 0, len(submissions)), make([]Hash, 0, len(submissions))
 	for index, submission := range submissions {
 		if submission.HasValidSizes() {
-			items[index].Verifier = v.loadKey(submission.Envelope.SigningKey)
-			items[index].Message, items[index].Signature = splitSignature(submission.Encoded)
+			message, signature := splitSignature(submission.Encoded)
+			digest := ComputeHash("verified-submission", slices.Concat(message, signature))
+			if verdicts[index] = v.valid.containsDigest(digest); !verdicts[index] {
+				items = append(items, crypto.SignedMessage{Verifier: v.loadKey(submission.Envelope.SigningKey), Message: message, Signature: signature})
+				indexes, digests = append(indexes, index), append(digests, digest)
+			}
 		}
 	}
-	return v.suite.VerifyBatch(items)
+	for itemIndex, isValid := range v.suite.VerifyBatch(items) {
+		if verdicts[indexes[itemIndex]] = isValid; isValid {
+			v.valid.addDigest(digests[itemIndex])
+		}
+	}
+	return verdicts
 }
 
 // EstimateVerificationTime returns about how long VerifySubmissions takes for a few submissions.

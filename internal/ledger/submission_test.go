@@ -38,9 +38,12 @@ func TestSignatureCoversEveryByteOfSubmission(t *testing.T) {
 			submissions = append(submissions, original, modified)
 		}
 	}
-	for index, isValid := range ledger.NewSubmissionVerifier(crypto.NewSuite()).VerifySubmissions(submissions) {
-		if expected := submissions[index] == original; isValid != expected {
-			t.Errorf("submission %x: verdict is %t, expected %t", submissions[index].Encoded, isValid, expected)
+	verifier := ledger.NewSubmissionVerifier(crypto.NewSuite())
+	for pass := range 2 { // The second pass finds original in the cache.
+		for index, isValid := range verifier.VerifySubmissions(submissions) {
+			if expected := submissions[index] == original; isValid != expected {
+				t.Errorf("pass %d, submission %x: verdict is %t, expected %t", pass, submissions[index].Encoded, isValid, expected)
+			}
 		}
 	}
 }

@@ -38,6 +38,7 @@ type testVoter struct {
 	*mempool.Mempool
 	mempool.Config
 	network   *simnet.Network
+	env       node.Env
 	committee *consensus.Committee
 	leader    ledger.NodeID
 	tip       *ledger.Header
@@ -60,7 +61,7 @@ func newTestVoter(collectionName string) *testVoter {
 	v.Directory, v.Collection, v.leader = directory, collection, collection.Committee[0].Orderer(0)
 	host := fetchtest.AddNode(v.network, directory.Parameters, v.leader)
 	v.Config = v.attachFetcher(v.buildConfig(v.leader), host.Fetcher)
-	v.Mempool = mempool.New(host.Env, v.Config, v, mempool.Snapshot{})
+	v.env, v.Mempool = host.Env, mempool.New(host.Env, v.Config, v, mempool.Snapshot{})
 	v.SetReplica(v)
 	return v
 }

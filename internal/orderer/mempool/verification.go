@@ -61,12 +61,14 @@ type verificationQueues struct {
 	onVerdicts   func(owner account, batches []*ledger.Batch, verdicts []bool)
 	// queues has an element for each account with a running job.
 	queues map[account][]*ledger.Batch
+	// running has the digests of the batches in those jobs. Every voter forwards an overdue batch, so one can be in all queues.
+	running map[ledger.Hash]bool
 }
 
 func newVerificationQueues(
 	m *member, needsVerdict func(*ledger.Batch) bool, onVerdicts func(account, []*ledger.Batch, []bool),
 ) *verificationQueues {
-	return &verificationQueues{m, needsVerdict, onVerdicts, map[account][]*ledger.Batch{}}
+	return &verificationQueues{m, needsVerdict, onVerdicts, map[account][]*ledger.Batch{}, map[ledger.Hash]bool{}}
 }
 
 func (q *verificationQueues) addBatches(owner account, batches []*ledger.Batch) {
@@ -81,7 +83,7 @@ func (q *verificationQueues) addBatches(owner account, batches []*ledger.Batch) 
 }
 
 func (q *verificationQueues) startJob(owner account) {
-	queue := slices.DeleteFunc(q.queues[owner], func(batch *ledger.Batch) bool { return !q.needsVerdict(batch) })
+	queue := slices.DeleteFunc(q.queues[owner], func(batch *ledger.Batch) bool { return q.running[batch.Digest] || !q.needsVerdict(batch) })
 	if len(queue) == 0 {
 		delete(q.queues, owner)
 		return
@@ -92,7 +94,13 @@ func (q *verificationQueues) startJob(owner account) {
 	}
 	batches := slices.Clone(queue[:batchCount])
 	q.queues[owner] = slices.Delete(queue, 0, batchCount)
+	for _, batch := range batches {
+		q.running[batch.Digest] = true
+	}
 	q.verifyBatches(batches, func(verdicts []bool) {
+		for _, batch := range batches {
+			delete(q.running, batch.Digest)
+		}
 		q.onVerdicts(owner, batches, verdicts)
 		q.startJob(owner)
 	})
