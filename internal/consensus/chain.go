@@ -21,8 +21,9 @@ type entry struct {
 	// A saved block stays until it cannot commit: this node may have voted for
 	// it, and may be its only honest holder.
 	isSaved bool
-	// These concern Config.ConfirmChain.
-	isConfirmationRequested, isConfirmed bool
+	// supplier is the peer that first sent the block, or zero.
+	supplier     ledger.NodeID
+	confirmation confirmationState
 }
 
 func (e *entry) getRound() Round { return getHeaderRound(e.Header) }
@@ -136,7 +137,7 @@ func (r *Replica) linkEntries() {
 		e := r.entries[index]
 		r.resolveBatches(e)
 		switch {
-		case r.isFinalized(e) && (r.ConfirmChain == nil || e.isConfirmed):
+		case r.isFinalized(e) && (r.ConfirmChain == nil || e.confirmation == confirmationReceived):
 			r.commit(e)
 			index = -1
 		case !e.isLinked && e.Certificate != nil && e.missingCount == 0 && r.findLinkedHeader(e.Header.ParentHash) != nil:
@@ -154,25 +155,6 @@ func (r *Replica) linkEntries() {
 // isFinalized reports whether e is linked, and has a finalization that this replica may act on.
 func (r *Replica) isFinalized(e *entry) bool {
 	return e.isLinked && e.Certificate.Kind == kindFinalize && (getTier(e.Header.Term) > 0 || !r.ignoresOrdinaryCommits())
-}
-
-// requestConfirmation concerns the highest finalized block, whose commit includes its ancestors.
-func (r *Replica) requestConfirmation() {
-	var tip *entry
-	for _, e := range r.entries {
-		if r.isFinalized(e) && (tip == nil || !tip.getRound().IsAfter(e.getRound())) {
-			tip = e
-		}
-	}
-	if tip != nil && !tip.isConfirmationRequested {
-		tip.isConfirmationRequested = true
-		// The blocks after the epoch's end are in no peer's log.
-		chain := r.listChain(tip.Header.Hash[:])
-		r.ConfirmChain(chain[:CountCommitted(chain, (*Block).endsEpoch)], func() {
-			tip.isConfirmed = true
-			r.Advance()
-		})
-	}
 }
 
 // commit commits tip and its ancestors, and drops the blocks that conflict with them or follow the epoch's end.

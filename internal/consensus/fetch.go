@@ -41,6 +41,8 @@ type fetchingState struct {
 	backlog []*backlogBlock
 	// proposals holds the entries with an open demand.
 	proposals []*entry
+	// excludedSuppliers have sent a block that Config.ConfirmChain has refuted.
+	excludedSuppliers []ledger.NodeID
 }
 
 func (r *Replica) initializeFetching() {
@@ -50,7 +52,12 @@ func (r *Replica) initializeFetching() {
 // findMissingCertificate returns the certificate of a block that the replica needs and has not linked.
 func (r *Replica) findMissingCertificate() *wire.Votes {
 	isMissing := func(certificate *wire.Votes) bool {
-		return getRound(certificate).IsAfter(getHeaderRound(r.committed)) && r.findLinkedHeader(certificate.BlockHash) == nil
+		if !getRound(certificate).IsAfter(getHeaderRound(r.committed)) {
+			return false
+		}
+		// Only stolen keys certify a block in another round than its own. That certificate hides the genuine ones.
+		header := r.findLinkedHeader(certificate.BlockHash)
+		return header == nil || getHeaderRound(header) != getRound(certificate)
 	}
 	for _, certificate := range []*wire.Votes{r.finalization, r.notarization} {
 		if isMissing(certificate) {
@@ -166,7 +173,7 @@ func (r *Replica) buildBlockRequest(source ledger.NodeID, target *wire.Votes) *w
 func (r *Replica) handleBlockResponse(source ledger.NodeID, response *wire.Message) error {
 	f, fetchedHeight := &r.fetching, r.getFetchedHeight()
 	firstHeight := max(fetchedHeight+1, f.nextHeightByPeer[source])
-	lastHeight, err := r.addFetchedBlocks(response.GetBlocks().GetBlocks())
+	lastHeight, err := r.addFetchedBlocks(source, response.GetBlocks().GetBlocks())
 	if errors.Is(err, ErrUnknownTier) {
 		err = nil
 	}
@@ -189,18 +196,18 @@ func (r *Replica) handleBlockResponse(source ledger.NodeID, response *wire.Messa
 }
 
 // addFetchedBlocks returns the height of the last one that is now committed, linked or in the backlog, or zero.
-func (r *Replica) addFetchedBlocks(blocks []*wire.Block) (lastHeight uint64, err error) {
+func (r *Replica) addFetchedBlocks(supplier ledger.NodeID, blocks []*wire.Block) (lastHeight uint64, err error) {
 	if len(blocks) > maxFetchedBlocks {
 		return 0, fmt.Errorf("%d blocks in one response exceed %d", len(blocks), maxFetchedBlocks)
 	}
-	if !r.IsBehind() || !r.hasBacklogRoom() {
+	if !r.IsBehind() || !r.hasBacklogRoom() || r.isExcludedSupplier(supplier) {
 		return 0, nil
 	}
 	if len(r.fetching.backlog) > 0 || slices.ContainsFunc(blocks, hasOmittedBatches) {
-		return r.extendBacklog(blocks)
+		return r.extendBacklog(supplier, blocks)
 	}
 	for _, block := range blocks {
-		height, err := r.addFetchedBlock(block)
+		height, err := r.addFetchedBlock(supplier, block)
 		if height == 0 || r.hasEnded {
 			return max(height, lastHeight), err
 		}
@@ -210,7 +217,7 @@ func (r *Replica) addFetchedBlocks(blocks []*wire.Block) (lastHeight uint64, err
 }
 
 // addFetchedBlock returns the block's height if it is now linked or committed, and zero otherwise.
-func (r *Replica) addFetchedBlock(encoded *wire.Block) (uint64, error) {
+func (r *Replica) addFetchedBlock(supplier ledger.NodeID, encoded *wire.Block) (uint64, error) {
 	header, err := r.Directory.ParseHeader(r.Collection, encoded.GetHeader())
 	if err != nil {
 		return 0, err
@@ -235,7 +242,7 @@ func (r *Replica) addFetchedBlock(encoded *wire.Block) (uint64, error) {
 			return 0, err
 		}
 	}
-	r.addCertifiedBlock(block)
+	r.addCertifiedBlock(supplier, block)
 	r.Advance()
 	return header.Height, nil
 }
@@ -267,9 +274,9 @@ func (r *Replica) parseContent(block *Block, encoded *wire.Block) error {
 }
 
 // addCertifiedBlock takes a verified block. It needs no content if the replica has a complete entry for it.
-func (r *Replica) addCertifiedBlock(block *Block) {
+func (r *Replica) addCertifiedBlock(supplier ledger.NodeID, block *Block) {
 	if e := r.findEntry(block.Header.Hash[:]); e == nil {
-		r.addEntry(&entry{Block: &Block{Header: block.Header, Batches: block.Batches, RemoteDigests: block.RemoteDigests}})
+		r.addEntry(&entry{Block: &Block{Header: block.Header, Batches: block.Batches, RemoteDigests: block.RemoteDigests}, supplier: supplier})
 	} else if e.missingCount > 0 {
 		e.Batches, e.missingCount = block.Batches, 0
 	}
@@ -279,8 +286,10 @@ func (r *Replica) addCertifiedBlock(block *Block) {
 // listBlockSources omits the members that have no part in the current term. They may answer nothing, and each costs a timeout.
 func (r *Replica) listBlockSources() []ledger.NodeID {
 	change := r.GetMembershipChange()
-	if change == nil {
+	if change == nil && len(r.fetching.excludedSuppliers) == 0 {
 		return r.peers
 	}
-	return slices.DeleteFunc(slices.Clone(r.peers), func(peer ledger.NodeID) bool { return !change.HasApprover(peer.Cluster().Company) })
+	return slices.DeleteFunc(slices.Clone(r.peers), func(peer ledger.NodeID) bool {
+		return change != nil && !change.HasApprover(peer.Cluster().Company) || r.isExcludedSupplier(peer)
+	})
 }

@@ -25,6 +25,7 @@ type backlogBlock struct {
 	// omittedDigests is by section. It is set, and demand fetches its batches, unless the block arrived whole.
 	omittedDigests [][]byte
 	demand         *bodies.Demand
+	supplier       ledger.NodeID
 }
 
 func hasOmittedBatches(block *wire.Block) bool { return len(block.GetOmittedDigests()) > 0 }
@@ -51,7 +52,7 @@ func (r *Replica) canExtendBacklog() bool {
 
 // extendBacklog adds the successors of the backlog through the last finalized one, and returns its height or zero.
 // It drops the rest, since no voter need keep the batches of a block that is only notarized.
-func (r *Replica) extendBacklog(blocks []*wire.Block) (lastHeight uint64, err error) {
+func (r *Replica) extendBacklog(supplier ledger.NodeID, blocks []*wire.Block) (lastHeight uint64, err error) {
 	f := &r.fetching
 	chain, finalCount := slices.Clone(f.backlog), len(f.backlog)
 	for _, encoded := range blocks {
@@ -69,6 +70,7 @@ func (r *Replica) extendBacklog(blocks []*wire.Block) (lastHeight uint64, err er
 		if err != nil {
 			return 0, err
 		}
+		block.supplier = supplier
 		if chain = append(chain, block); block.Certificate.Kind == kindFinalize {
 			finalCount = len(chain)
 		}
@@ -171,7 +173,7 @@ func (r *Replica) takeBacklogBlock() {
 	}
 	block.demand.Close()
 	if f.backlog, r.isAdvanceDue = slices.Delete(f.backlog, 0, 1), true; isNeeded {
-		r.addCertifiedBlock(block.Block)
+		r.addCertifiedBlock(block.supplier, block.Block)
 	}
 }
 

@@ -26,7 +26,8 @@ type Config struct {
 	SharesDependent func(ledger.CompanyID) bool
 	// ConfirmChain is set in an epoch whose certificates retired keys could forge. The replica
 	// then commits chain, which extends the committed block, only after a later call of confirm.
-	ConfirmChain func(chain []*Block, confirm func())
+	// A call of refute instead means that an honest orderer has delivered a block that conflicts with chain.
+	ConfirmChain func(chain []*Block, confirm, refute func())
 	// GetTimeoutExtension returns the delay of a commit that an overload explains. It must be bounded.
 	GetTimeoutExtension func() time.Duration
 	// GetBlockInterval returns the time between blocks that the members' load requires. Nil means zero.

@@ -39,7 +39,7 @@ func (r *Replica) handleProposal(from ledger.NodeID, message *wire.Proposal) err
 	if from != r.committee.GetLeader(header.Term) {
 		return fmt.Errorf("proposal from a voter that does not lead term %d", header.Term)
 	}
-	if !getHeaderRound(header).IsAfter(getHeaderRound(r.committed)) || header.Height <= r.committed.Height {
+	if !getHeaderRound(header).IsAfter(getHeaderRound(r.committed)) || header.Height <= r.committed.Height || r.isExcludedSupplier(from) {
 		return nil
 	}
 	if getTier(header.Term) > 0 && r.committee.findMembershipChange(header.Term) == nil {
@@ -120,6 +120,7 @@ func (r *Replica) addProposal(header *ledger.Header, message *wire.Proposal) (*e
 		return nil, err
 	}
 	e := &entry{Block: &Block{Header: header, Batches: make([]*ledger.Batch, len(digests))}, proposal: p, missingCount: len(digests)}
+	e.supplier = r.committee.GetLeader(header.Term)
 	if len(message.Availability) > maxAvailabilityBytes {
 		return nil, fmt.Errorf("availability certificates of %d bytes exceed %d", len(message.Availability), maxAvailabilityBytes)
 	}

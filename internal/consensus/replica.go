@@ -176,7 +176,7 @@ func (r *Replica) dispatchMessage(from ledger.NodeID, message *wire.Message) err
 		r.handleBlockRequest(from, message)
 	case *wire.Message_Blocks:
 		// A voter of version 0.2.0 forwards the blocks that it has fetched.
-		_, err := r.addFetchedBlocks(body.Blocks.GetBlocks())
+		_, err := r.addFetchedBlocks(from, body.Blocks.GetBlocks())
 		return err
 	case *wire.Message_BatchRequest:
 		if len(body.BatchRequest.GetBlockHash()) > 0 {

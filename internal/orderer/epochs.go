@@ -29,12 +29,12 @@ func (l *collectionLog) buildConsensusConfig() consensus.Config {
 		Speeds: l.prober.Table, Fetcher: l.fetcher, Bodies: l.bodies,
 	}
 	if l.hasRefusedVoterKey() && l.directory.OrdererFaults > 0 {
-		config.ConfirmChain = func(chain []*consensus.Block, confirm func()) {
+		config.ConfirmChain = func(chain []*consensus.Block, confirm, refute func()) {
 			var hashes []ledger.Hash
 			for _, block := range chain {
 				hashes = append(hashes, block.Header.Hash)
 			}
-			l.history.renewer.ConfirmChain(chain[0].Header.Height, hashes, confirm)
+			l.history.renewer.ConfirmChain(chain[0].Header.Height, hashes, confirm, refute)
 		}
 	}
 	return config

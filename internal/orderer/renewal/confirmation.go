@@ -33,9 +33,11 @@ func (c *confirmation) cancelTransfers() {
 
 // ConfirmChain calls confirm once 2f peers have delivered no block that conflicts with hashes, the chain from firstHeight.
 // If f+1 honest orderers of the cluster have such a block, one of them is among any 2f peers. f must be positive.
-func (r *Renewer) ConfirmChain(firstHeight uint64, hashes []ledger.Hash, confirm func()) {
+// It calls refute instead once f+1 peers have delivered such a block.
+func (r *Renewer) ConfirmChain(firstHeight uint64, hashes []ledger.Hash, confirm, refute func()) {
 	c, missingCount := &confirmation{firstHeight: firstHeight, hashes: hashes}, 2*r.Directory.OrdererFaults
 	r.confirmations = append(r.confirmations, c)
+	refuters := map[ledger.NodeID]bool{}
 	for _, peer := range r.ClusterPeers {
 		c.transfers = append(c.transfers, r.Fetcher.StartTransfer(fetch.Request{
 			Collection: r.Collection, Priority: fetch.PriorityCatchUp, MaxBytes: fetch.ChunkBytes, ExpectedBytes: len(ledger.Hash{}),
@@ -44,12 +46,21 @@ func (r *Renewer) ConfirmChain(firstHeight uint64, hashes []ledger.Hash, confirm
 				return &wire.Message{Body: &wire.Message_Renewal{Renewal: &wire.Renewal{LastHeight: c.getLastHeight()}}}
 			},
 			HandleResponse: func(_ ledger.NodeID, response *wire.Message) error {
-				if !c.agreesWith(response.GetRenewal().GetLastHeight(), response.GetRenewal().GetLastHash()) {
+				switch answer := response.GetRenewal(); {
+				case len(answer.GetLastHash()) == 0:
 					return fetch.ErrUnavailable
-				}
-				if missingCount--; missingCount == 0 {
+				case c.agreesWith(answer.LastHeight, answer.LastHash):
+					if missingCount--; missingCount == 0 {
+						c.cancelTransfers()
+						confirm()
+					}
+				default:
+					if refuters[peer] = true; len(refuters) <= r.Directory.OrdererFaults {
+						return fetch.ErrUnavailable
+					}
 					c.cancelTransfers()
-					confirm()
+					r.confirmations = slices.DeleteFunc(r.confirmations, func(other *confirmation) bool { return other == c })
+					refute()
 				}
 				return nil
 			},

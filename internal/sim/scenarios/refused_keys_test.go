@@ -137,22 +137,42 @@ func TestEmptiedOrdererStartsAtRenewedAnchor(t *testing.T) {
 }
 
 func TestQuorumOfRefusedKeysCommitsNoEarlierBlock(t *testing.T) {
-	require.NoError(t, checkCatchUpAfterForgedBlock(t, consensus.FirstTerm))
+	require.NoError(t, checkCatchUpAfterForgedBlock(t, forgery{term: consensus.FirstTerm}))
 }
 
-func TestKnownBugForgedBlockOfLaterTermStallsVoter(t *testing.T) {
-	require.ExpectFailure(t, checkCatchUpAfterForgedBlock(t, consensus.FirstTerm+1000), "timeout after 20s waiting for readiness")
+func TestForgedBlockOfLaterTermStallsNoVoter(t *testing.T) {
+	const term = consensus.FirstTerm + 1000
+	for name, forged := range map[string]forgery{
+		"once": {term: term}, "in every response": {term: term, isRepeated: true}, "certificate of the genesis": {term: term, certifiesGenesis: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, checkCatchUpAfterForgedBlock(t, forged))
+		})
+	}
+}
+
+// forgery describes the finalization of a block at height 1.
+type forgery struct {
+	term uint64
+	// isRepeated makes the faulty orderer continue once the victim hears its other peers.
+	isRepeated bool
+	// certifiesGenesis puts the hash of the genesis in the certificate.
+	certifiesGenesis bool
 }
 
 // checkCatchUpAfterForgedBlock lets an emptied voter get blocks only from a faulty orderer, which sends and confirms one
-// that three refused keys have finalized in term. It returns an error unless the voter is ready once it hears its other peers.
-func checkCatchUpAfterForgedBlock(t *testing.T, term uint64) error {
+// that three refused keys have finalized. It returns an error unless the voter is ready once it hears its other peers.
+func checkCatchUpAfterForgedBlock(t *testing.T, forged forgery) error {
 	s := &scenario{World: require.Value(sim.NewWorld(0, newTopology(2, "a"), sim.Options{})), t: t, delivered: map[ledger.CollectionID][]*ledger.Header{}}
 	collection := s.FindCollection("a")
 	seat, member := collection.Committee[0], s.Consortium.GetMember(1)
 	sections, _ := s.Parameters.SummarizeSections(nil, ledger.NewGenesisHeader(collection).GetRules())
-	header := s.Parameters.NewHeader(ledger.NewGenesisHeader(collection), &wire.Header{Term: term, TimestampNs: 1, Sections: sections})
+	header := s.Parameters.NewHeader(ledger.NewGenesisHeader(collection), &wire.Header{Term: forged.term, TimestampNs: 1, Sections: sections})
 	ballot := consensus.Ballot{Kind: wire.VoteKind_VOTE_KIND_FINALIZE, Round: consensus.Round{Term: header.Term, Height: 1}, Hash: header.Hash}
+	if forged.certifiesGenesis {
+		ballot.Hash = collection.GenesisHash
+	}
 	certificate := ballot.BuildVotes()
 	for index, seed := range member.Clusters[seat.Shard].OrdererSeeds[:3] {
 		signature := require.Value(member.Directory.Suite.NewSigner(seed)).Sign(ballot.Frame(collection.ID))
@@ -165,16 +185,19 @@ func checkCatchUpAfterForgedBlock(t *testing.T, term uint64) error {
 	s.refuseRetiredKeys()
 	s.awaitEpoch(collection, 3)
 
-	victim, hasConfirmed := s.GetNode(seat.Orderer(3)), false
+	victim, hasConfirmed, isIsolated := s.GetNode(seat.Orderer(3)), false, true
 	s.Network.OnDeliver = func(from, to *simnet.Host, message *wire.Message) bool {
 		switch {
 		case to.GetID() != victim.ID || message.GetAnchor() != nil:
 		case from.GetID() != seat.Orderer(2):
-			return message.GetRenewal() != nil
-		case message.GetRenewal() != nil:
+			return message.GetRenewal() != nil || !isIsolated
+		case message.GetRenewal() != nil && (isIsolated || message.GetRenewal().LastHeight == 1):
 			message.GetRenewal().LastHash, hasConfirmed = header.Hash[:], true
+		case message.Epoch > 0:
 		case message.GetStatus() != nil:
 			message.GetStatus().Certificates = []*wire.Votes{certificate}
+		case message.GetBlocks() != nil && forged.certifiesGenesis:
+			return false
 		case message.GetBlocks() != nil:
 			message.GetBlocks().Blocks = []*wire.Block{{Header: header.Encoded, Certificate: certificate}}
 		}
@@ -183,8 +206,10 @@ func checkCatchUpAfterForgedBlock(t *testing.T, term uint64) error {
 	s.requireTrue(victim.EraseDisk(), "the fault bound is reached")
 	victim.Restart()
 	s.runFor(10 * time.Second)
-	s.requireTrue(hasConfirmed && s.getStatus(victim.ID, collection).Height == 0, "the voter has not received, or has committed, the forged block")
-	s.Network.OnDeliver = nil
+	s.requireTrue((hasConfirmed || forged.certifiesGenesis) && s.getStatus(victim.ID, collection).Height == 0, "the voter has not received, or has committed, the forged block")
+	if isIsolated = false; !forged.isRepeated {
+		s.Network.OnDeliver = nil
+	}
 	return s.RunUntil(20*time.Second, "readiness", func() bool { return victim.GetStatus().Ready })
 }
 
