@@ -25,13 +25,15 @@ type Archive struct {
 	backoff timing.Backoff
 	timer   node.Timer
 	prefix  ordinaryPrefix
+	// formerVoters has the voters of former members that the archive has contacted or heard from.
+	formerVoters map[ledger.NodeID]formerVoter
 }
 
 // NewArchive returns the archive of an epoch whose last block is at endHeight.
 func NewArchive(env node.Env, config Config, storage Storage, endHeight uint64, proof *wire.Blocks) *Archive {
 	a := &Archive{participant: newParticipant(env, config, storage), endHeight: endHeight, proof: proof}
 	a.lagging, a.timer = a.listNeighbors(), env.NewTimer(a.announceEnd)
-	a.prefix.announcementCounts = map[ledger.NodeID]int{}
+	a.prefix.lastHeight, a.formerVoters = endHeight, map[ledger.NodeID]formerVoter{}
 	a.backoff = timing.Backoff{Initial: minRelayTimeout, Max: maxGossipBackoff * gossipPeriod}
 	return a
 }
@@ -48,7 +50,7 @@ func (a *Archive) announceEnd() {
 	if len(connected) > 0 {
 		a.sendStatus(&wire.Status{Request: 1}, connected...)
 	}
-	if a.announcePrefix() || len(connected) > 0 {
+	if a.announceToFormerMembers() || len(connected) > 0 {
 		a.timer.Reset(a.backoff.GetNextDelay())
 	}
 }
@@ -71,7 +73,7 @@ func (a *Archive) CanProveEndTo(company ledger.CompanyID) bool {
 
 // HandleLinkUp resumes the announcements to a neighbor.
 func (a *Archive) HandleLinkUp(peer ledger.NodeID) {
-	if delete(a.prefix.announcementCounts, peer); slices.Contains(a.lagging, peer) || slices.Contains(a.peers, peer) && a.isOmitted(peer) {
+	if delete(a.formerVoters, peer); slices.Contains(a.lagging, peer) || slices.Contains(a.peers, peer) && a.IsFormerMember(peer) {
 		a.Start()
 	}
 }
@@ -84,6 +86,7 @@ func (a *Archive) HandleMessage(from ledger.NodeID, message *wire.Message) error
 	if !slices.Contains(a.committee.Members, from.Cluster().Company) {
 		return fmt.Errorf("%T for an epoch before the sender's company was added", message.Body)
 	}
+	a.noteFormerVoterStatus(from, message.GetStatus())
 	if a.isOmitted(from) {
 		a.handleOmittedMessage(from, message)
 	} else if status := message.GetStatus(); status != nil {

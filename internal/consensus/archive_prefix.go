@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"slices"
-
 	"pinegate.example/cordon/internal/fetch"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
@@ -11,16 +9,13 @@ import (
 // A member that a removal or a closure omits is not told of it, and cannot verify its certificates. Its other collections may
 // still name the blocks before it, so an Archive serves that member the epoch through the last finalization of an ordinary term.
 
-// maxPrefixAnnouncements bounds the announcements to one omitted voter per connection, since it may have closed the collection and never answer.
-const maxPrefixAnnouncements = 8
-
 // ordinaryPrefix is the part of an ended epoch that all of its members can verify.
 type ordinaryPrefix struct {
 	// finalization is nil until isLoaded, and if no stored block of the epoch has one.
 	finalization        *wire.Votes
 	isLoading, isLoaded bool
-	// announcementCounts has, for each omitted neighbor, the announcements since its link came up.
-	announcementCounts map[ledger.NodeID]int
+	// lastHeight is that of the prefix's last block once isLoaded, and an upper bound before.
+	lastHeight uint64
 }
 
 func (a *Archive) isOmitted(peer ledger.NodeID) bool {
@@ -32,13 +27,13 @@ func (a *Archive) isOmitted(peer ledger.NodeID) bool {
 func (a *Archive) loadPrefix() bool {
 	if !a.prefix.isLoading {
 		a.prefix.isLoading = true
-		a.searchFinalization(a.endHeight)
+		a.searchFinalization(a.prefix.lastHeight)
 	}
 	return a.prefix.isLoaded
 }
 
 func (a *Archive) searchFinalization(height uint64) {
-	if height <= a.committee.Genesis.Height {
+	if a.prefix.lastHeight = height; height <= a.committee.Genesis.Height {
 		a.prefix.isLoaded = true
 		return
 	}
@@ -56,29 +51,17 @@ func (a *Archive) searchFinalization(height uint64) {
 
 // sendPrefix sends a status that answers no request. An answer would count as that of a voter which still takes part.
 func (a *Archive) sendPrefix(request uint64, to ledger.NodeID) {
-	finalization := a.prefix.finalization
-	a.send(&wire.Message{Body: &wire.Message_Status{Status: &wire.Status{
-		Request: request, Term: finalization.Term, CommittedHeight: finalization.Height,
-		NotarizedTerm: finalization.Term, NotarizedHeight: finalization.Height, Certificates: []*wire.Votes{finalization},
-	}}}, to)
-}
-
-// announcePrefix reaches the omitted neighbors that may wait for a block without knowing it. It reports whether any remains.
-func (a *Archive) announcePrefix() (hasRemaining bool) {
-	for _, peer := range a.listNeighbors() {
-		if !a.isOmitted(peer) || a.prefix.announcementCounts[peer] >= maxPrefixAnnouncements || !a.SharesDependent(peer.Cluster().Company) || a.env.IsLinkDown(peer) {
-			continue
-		}
-		a.prefix.announcementCounts[peer]++
-		if hasRemaining = true; a.loadPrefix() && a.prefix.finalization != nil {
-			a.sendPrefix(1, peer)
-		}
+	status := &wire.Status{Request: request, CommittedHeight: a.prefix.lastHeight}
+	if finalization := a.prefix.finalization; finalization != nil {
+		status.Term, status.Certificates = finalization.Term, []*wire.Votes{finalization}
+		status.NotarizedTerm, status.NotarizedHeight = finalization.Term, finalization.Height
 	}
-	return hasRemaining
+	a.send(&wire.Message{Body: &wire.Message_Status{Status: status}}, to)
 }
 
 func (a *Archive) handleOmittedMessage(from ledger.NodeID, message *wire.Message) {
-	isKnown := a.loadPrefix() && a.prefix.finalization != nil
+	isLoaded := a.loadPrefix()
+	isKnown := isLoaded && a.prefix.finalization != nil
 	lastHeight := max(a.prefix.finalization.GetHeight(), a.committee.Genesis.Height)
 	if request := a.getWholeRequest(from, message); request != nil {
 		a.Fetcher.ServeQuery(from, message, fetch.SelectPriority(request.FirstHeight, lastHeight), func(respond fetch.Responder) {
@@ -86,11 +69,8 @@ func (a *Archive) handleOmittedMessage(from ledger.NodeID, message *wire.Message
 		})
 		return
 	}
-	switch status := message.GetStatus(); {
-	case !isKnown || status == nil:
-	case status.CommittedHeight >= lastHeight && slices.Contains(a.listNeighbors(), from):
-		a.prefix.announcementCounts[from] = maxPrefixAnnouncements
-	case status.CommittedHeight < lastHeight && status.Request != 0:
+	// An archive asks even if it has the prefix: each side has then omitted the other.
+	if status := message.GetStatus(); isLoaded && status.GetRequest() == archiveRequest || isKnown && status.GetRequest() != 0 && status.CommittedHeight < lastHeight {
 		a.sendPrefix(0, from)
 	}
 }

@@ -3,6 +3,7 @@ package orderer
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -71,7 +72,7 @@ func (h *horizonTracker) handleTick() {
 			finishRead()
 			h.releasedHeights = [ticksPerRetention]uint64(append(h.releasedHeights[1:], releasedHeight))
 			h.advance()
-			if h.releasedHeights[0] != releasedHeight {
+			if releasedHeight > log.store.horizon && log.requestFormerMemberStatuses() || h.releasedHeights[0] != releasedHeight {
 				h.scheduleTick()
 			}
 		})
@@ -130,8 +131,12 @@ func (h *horizonTracker) scheduleAdvance() {
 func (h *horizonTracker) advance() {
 	log, store := h.log, h.log.store
 	status := &wire.RetentionStatus{ReleasedHeight: h.releasedHeights[ticksPerRetention-1], Horizon: store.horizon}
+	maxHeight := uint64(math.MaxUint64)
+	if len(log.listAwaitedMembers()) > 0 {
+		maxHeight, status.ReleasedHeight = store.horizon, min(status.ReleasedHeight, store.horizon)
+	}
 	h.table.SetStatus(log.self, status)
-	if horizon := h.table.ComputeHorizon(h.listSeats()); horizon > store.horizon {
+	if horizon := h.table.ComputeHorizon(h.listSeats(), maxHeight); horizon > store.horizon {
 		store.horizon = horizon
 		store.disk.SetRecord(store.buildKey(keyHorizon), 0, binary.BigEndian.AppendUint64(nil, horizon))
 	}
@@ -170,6 +175,12 @@ func (h *horizonTracker) listBlockers() (names []string) {
 	log, overdueHeight := h.log, slices.Min(h.releasedHeights[:])
 	if overdueHeight <= log.store.horizon {
 		return nil
+	}
+	for _, member := range log.listAwaitedMembers() {
+		names = append(names, log.directory.FormatCompanyName(member.company))
+	}
+	if len(names) > 0 {
+		return names
 	}
 	for shard := range log.directory.ShardCount {
 		if h.table.GetShardHeight(shard) < overdueHeight {

@@ -17,6 +17,7 @@ func init() {
 		mutation{"Membership: an omitted member gets no later block", "internal/consensus/archive.go", "if a.isOmitted(from) {", "if false {"},
 		mutation{"Membership: a cycle closes together", ordererFile, "!log.hasApprovedClosure() || ", ""},
 		mutation{"Membership: omitted members hold back deletions", "internal/executor/pruning.go", "unawareCount >= minOmittingQuorum", "unawareCount < 0"},
+		mutation{"Membership: a former member holds back the horizon", "internal/orderer/horizon.go", "len(log.listAwaitedMembers()) > 0", "false"},
 		mutation{"Hold: keeps the earliest position", "internal/executor/apply/horizon.go", " || header.HoldsVersions()", ""},
 		mutation{"Hold: ends only with every cluster", "internal/orderer/version_hold.go", "<= 2*h.log.directory.OrdererFaults", "== 0"},
 		mutation{"Membership: no later batch for a former member", "internal/orderer/mempool/fetch_server.go", "if isFormerMember && !slices", "if false && !slices"},

@@ -60,10 +60,10 @@ func (t *Table) FindHighestHorizon(cluster ledger.ClusterID) uint64 {
 	return t.findCommonHeight(cluster, 1, (*wire.RetentionStatus).GetHorizon)
 }
 
-// ComputeHorizon returns the height that the companies of all seats have released, or a higher horizon that
+// ComputeHorizon returns the height that the companies of all seats have released, up to maxHeight, or a higher horizon that
 // an honest orderer of this company has. Only voters hear from other companies, so a follower relies on the latter.
-func (t *Table) ComputeHorizon(seats []ledger.ClusterID) uint64 {
-	horizon := t.GetMemberHeight(ledger.ClusterID{Company: t.company})
+func (t *Table) ComputeHorizon(seats []ledger.ClusterID, maxHeight uint64) uint64 {
+	horizon := min(maxHeight, t.GetMemberHeight(ledger.ClusterID{Company: t.company}))
 	for _, seat := range seats {
 		horizon = min(horizon, t.GetMemberHeight(seat))
 	}

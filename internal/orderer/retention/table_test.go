@@ -28,7 +28,7 @@ func TestHorizonNeedsEveryClusterAndIgnoresFaultyOrderers(t *testing.T) {
 			for _, cluster := range []ledger.ClusterID{own, sibling, partner} {
 				table.SetStatus(cluster.Orderer(3), &wire.RetentionStatus{ReleasedHeight: falseHeight, CompanyHeight: falseHeight, Horizon: falseHeight})
 			}
-			if horizon := table.ComputeHorizon([]ledger.ClusterID{own, partner}); horizon != test.expectedHorizon {
+			if horizon := table.ComputeHorizon([]ledger.ClusterID{own, partner}, math.MaxUint64); horizon != test.expectedHorizon {
 				t.Errorf("%s, with false heights of %d: the horizon is %d, expected %d", name, falseHeight, horizon, test.expectedHorizon)
 			}
 		}

@@ -18,24 +18,6 @@ func (s *scenario) checkReceipt(t *sim.Transaction) error {
 	return nil
 }
 
-// A removed member no longer holds back the horizon, although partners names a block of all that it has missed.
-func TestKnownBugLogRetentionDeletesBlocksThatARemovedMemberNeeds(t *testing.T) {
-	s := startSingleNodeTiers(t, ledger.Format4, "a+b+c+d+e", "a+b+c+d")
-	all, partners := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c+d")
-	s.stopCompany(4)
-	s.commitBlocks(all, 3)
-	s.requireApplied(s.submitCopy(1, partners, all))
-	s.removeAllBut(all, 1, 2, 3, 5)
-	s.retainLogs(1, 2, 3, 5)
-	s.commitBlocks(all, prunableHeight)
-	s.runFor(2 * time.Second)
-	s.commitBlocks(all, 1)
-	s.runUntil("pruning", func() bool { return s.getStatus(firstCluster.Orderer(0), all).FirstHeight > 50 })
-	s.runFor(2 * time.Second)
-	s.restartNodes()
-	require.ExpectFailure(t, s.checkReceipt(s.submitAdd(4, partners, 0)), "has no receipt")
-}
-
 // Format 3 can only delay a read, and this one precedes the retention.
 func TestKnownBugLateMemberMissesReadFromBeforeTheRetentionInFormat3(t *testing.T) {
 	s := startSingleNodeTiers(t, ledger.Format3, "a+b+c+d+e", "a+b+c")

@@ -11,6 +11,6 @@ Random sequences then showed that the removed member ordered no read of a collec
 
 **Rejected.** Ordering a removal only once the member has those blocks gives it a veto.
 
-**Cost.** Up to eight announcements per connection. The member must return within the log retention.
+**Cost.** Up to eight announcements per connection. The member [holds back the log retention](log-retention-deletes-removed-members-blocks.md) until it has those blocks.
 
 **Test.** `TestRemovedMemberGetsTheBlocksBeforeItsRemoval` and `TestRemovedMemberReadsACollectionThatNamesItsFormerOne`.
