@@ -83,6 +83,22 @@ func (r *Run) loadCurrentExpiring(key plan.Key) (*wire.Value, error) {
 	return values[0], err
 }
 
+// checkSkippedOutcomes returns records.ErrHistoryMissing if loadCurrentExpiring could for one of keys whose value is nil.
+// The cross section cannot be repeated, and a history gap can hide whether an outcome of an export was replaced.
+func (l Loader) checkSkippedOutcomes(keys []plan.Key, values []*wire.Value, state Snapshot) error {
+	if state.joinPosition == 0 || l.Store.GetHistoryGap(uint64(l.Collection)) == nil {
+		return nil
+	}
+	var names [][]byte
+	for index, key := range keys {
+		if values[index] == nil && key.Space == plan.SpaceExpiring && plan.IsOutcomeKey(key.Name) {
+			names = append(names, key.Name)
+		}
+	}
+	_, err := l.Store.GetMetadata(uint64(l.Collection), records.NamespaceExpiring, names, state.Position)
+	return err
+}
+
 // addLoadRecords writes the load records of a cross section that has loaded keys from state.
 func (r *Run) addLoadRecords(keys []plan.Key, state Snapshot) {
 	if len(state.unexpiredPositions) == 0 {

@@ -180,6 +180,9 @@ func (r *Run) loadCrossValues(state Snapshot) error {
 	state.unexpiredPositions = map[string]uint64{}
 	r.CrossKeyCount, state.readBytes = len(list.Keys), &r.CrossReadBytes
 	values, err := r.loader.includeWrites(r).loadValues(list, state)
+	if err == nil {
+		err = r.loader.checkSkippedOutcomes(list.Keys, values, state)
+	}
 	if err != nil {
 		return err
 	}
