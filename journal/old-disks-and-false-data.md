@@ -54,7 +54,7 @@ A store of v0.1.0 counts as a copy, so its owner no longer matters. The earlier 
 
 **Cost.** Two syncs at each start and stop. The first start of a moved or converted cluster needs all of its orderers, and one leader change.
 
-**Undetected,** besides snapshots: a copy of a directory on which this version has never run, and a copy that is taken and written back in place within one run that a kill ends.
+Two kinds of copies were [detected only later](bugs/lost-votes/identity-file-misses-two-copies.md).
 
 **Tests.** `TestOnlyVolumeSnapshotFromLastRunCountsAgainstFaultBound` and `TestOnlyVolumeSnapshotsFormQuorumWithReturningVoter` run the former expected failures on both sides of the boundary.
 `TestVotersOnForeignStoresKeepBlockOfOnlyIntactRecord` replaces one that asked a function to tell equal bytes apart. `TestOrderersRecoverOnCopiedFiles` runs on real processes.

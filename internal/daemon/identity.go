@@ -20,7 +20,24 @@ import (
 const IdentityFileName = "IDENTITY"
 
 // CopiedStoreWarning is the log message of an orderer that does not trust the voting records in its store.
-const CopiedStoreWarning = "the data directory is a copy, or comes from v0.1.0; recovering its voting records from the peers"
+const CopiedStoreWarning = "the data directory is a copy, was changed after a crash, or comes from v0.2.0 or earlier; recovering its voting records from the peers"
+
+// createMissingIdentity runs before anything writes a voting record. A store that has run without an identity file, as under v0.2.0, may be a copy.
+func (d *daemon) createMissingIdentity(store kv.Store) error {
+	if !durable.IsAbsent(filepath.Join(d.config.DataDirectory, IdentityFileName)) {
+		return nil
+	}
+	hasUsedRecords, err := orderer.HasUsedVotingRecords(store)
+	switch {
+	case err != nil:
+		return err
+	case hasUsedRecords:
+		return invalidateStoreIdentity(d.config.DataDirectory)
+	default:
+		d.renewStoreIdentity()
+		return nil
+	}
+}
 
 // checkStoreIdentity durably marks the voting records in store as copied if the identity file does not match.
 func (d *daemon) checkStoreIdentity(store kv.Store) error {
@@ -65,7 +82,10 @@ func isCopiedDirectory(directory string) (bool, error) {
 		return false, err
 	}
 	recorded, _ := os.ReadFile(file.Name()) // Unreadable content counts as a mismatch, which is safe.
-	return string(recorded) != actual, nil
+	if string(recorded) != actual {
+		return true, nil
+	}
+	return isOverwrittenDirectory(directory)
 }
 
 // invalidateStoreIdentity makes directory count as a copy.

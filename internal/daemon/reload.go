@@ -37,10 +37,16 @@ func loadConfiguration(path string) (loaded configuration, err error) {
 // runHost runs a machine, and replaces it whenever a new configuration is loaded. To the
 // protocol that is a restart. The process keeps its memory and its open store, so it is brief.
 func (d *daemon) runHost(ctx context.Context, store kv.Store, adminHandlers map[string]http.Handler) error {
+	isOrderer := ledger.NodeID(d.config.Node).Role() == ledger.RoleOrderer
 	for ctx.Err() == nil {
 		if store != nil {
 			if err := d.checkStoreOwner(store); err != nil {
 				return fmt.Errorf("%s: %w", d.config.DataDirectory, err)
+			}
+			if isOrderer {
+				if err := d.createMissingIdentity(store); err != nil {
+					return err
+				}
 			}
 			if err := d.markApprovedFormat(store); err != nil {
 				return err
@@ -53,12 +59,13 @@ func (d *daemon) runHost(ctx context.Context, store kv.Store, adminHandlers map[
 			return err
 		}
 		operatorHandlers := map[string]http.Handler{}
-		isOrderer := ledger.NodeID(d.config.Node).Role() == ledger.RoleOrderer
+		stopHeartbeat := func() {}
 		if isOrderer {
 			// This follows installIncoming, since a copy's assertion that it has never voted may be old too.
 			if err := d.checkStoreIdentity(store); err != nil {
 				return err
 			}
+			stopHeartbeat = d.startHeartbeat()
 			operatorHandlers[audit.Pattern] = audit.NewHandler(store, d.directory)
 		}
 		machineContext, stopMachine := context.WithCancel(ctx)
@@ -94,7 +101,7 @@ func (d *daemon) runHost(ctx context.Context, store kv.Store, adminHandlers map[
 				d.configuration = configuration{restart.Config, restart.Directory}
 			}
 		}
-		if isOrderer {
+		if stopHeartbeat(); isOrderer {
 			d.renewStoreIdentity()
 		} else if store != nil {
 			d.releaseReserves(records.HistoryReserveName)

@@ -43,6 +43,23 @@ func DiscardVotes(store kv.Store) error {
 	return errors.Join(store.Apply(&batch), store.Sync())
 }
 
+// HasUsedVotingRecords reports whether an orderer has run on store, and would trust one of its voting records.
+// It is false for a provisioned store, and for a restored one.
+func HasUsedVotingRecords(store kv.Store) (bool, error) {
+	hasRun, hasTrustedRecord := false, false
+	blockErr := store.Scan([]byte{keyCommit}, kv.GetPrefixEnd([]byte{keyCommit}), func(kv.Entry) bool {
+		hasRun = true
+		return false
+	})
+	err := store.Scan([]byte{keyVotingRecord}, kv.GetPrefixEnd([]byte{keyVotingRecord}), func(entry kv.Entry) bool {
+		if record := new(wire.VotingRecord); record.UnmarshalVT(entry.Value) == nil && !record.Recovering {
+			hasRun, hasTrustedRecord = hasRun || len(record.VotedHash) > 0, true
+		}
+		return true
+	})
+	return hasRun && hasTrustedRecord, errors.Join(blockErr, err)
+}
+
 // MarkVotesCopied durably sets VotingRecord.Copied in every voting record of store that is not recovering anyway.
 func MarkVotesCopied(store kv.Store) error {
 	var batch kv.Batch

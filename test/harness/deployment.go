@@ -193,5 +193,5 @@ func EraseDisk(t testing.TB, dataDirectory string) {
 // HideCopy makes a copy of a data directory as undetectable as a snapshot of its volume.
 func HideCopy(t testing.TB, dataDirectory string) {
 	t.Helper()
-	require.NoError(t, os.RemoveAll(filepath.Join(dataDirectory, daemon.IdentityFileName)))
+	require.NoError(t, daemon.WriteIdentityFile(dataDirectory))
 }

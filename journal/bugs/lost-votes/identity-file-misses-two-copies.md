@@ -1,10 +1,31 @@
-# The identity file misses two kinds of copies
+# The identity file missed two kinds of copies
 
-**Open.** Recorded with [the detection of copied files](../../old-disks-and-false-data.md), and reproduced in unit tests.
+**Found by** a model's reading, with [the detection of copied files](../../old-disks-and-false-data.md), and reproduced in unit tests.
 
-**Symptom.** The check at an orderer's start takes two copies for the original directory: one without an identity file, as v0.2.0 left it, and one that is taken and written back in place within one run
-that a kill ends. Unless its peers know [a later incarnation](old-copy-goes-undetected.md), that orderer counts against f unnoticed.
+**Symptom.** The check at an orderer's start took two copies for the original directory: one without an identity file, as v0.2.0 left it, and one that was taken and written back in place within one run
+that a kill ended. Unless its peers knew [a later incarnation](old-copy-goes-undetected.md), that orderer counted against f unnoticed.
 
-**Cause.** A directory without the file counts as new. Only a start or an orderly stop replaces the file, and a write in place keeps its inode.
+**Cause.** A directory without the file counted as new. Only a start or an orderly stop replaces the file, and a write in place keeps its inode.
 
-**Tests.** `TestKnownBugCopyWithoutIdentityFileIsUndetected` and `TestKnownBugCopyWrittenBackAfterKillIsUndetected`.
+**Fix.** A store without the file counts as a copy if it has a vote or a block, and a record that the orderer would trust. Provisioned and restored stores have none of one or the other.
+For the second kind, a file `HEARTBEAT` holds the identity file's change time, which no program can set back. `rsync` skips an unchanged file, so the orderer also rewrites `HEARTBEAT` every second.
+A write gives it equal modification and change times, and both a replacement and a restored modification time make them differ. The check applies only to the run that did not stop in order.
+
+| Option | Verdict |
+|---|---|
+| The change time inside the identity file | Impossible: writing it changes it. v0.3.0 must also keep reading that file |
+| Replace the identity file every second | Rejected: two syncs a second at every idle orderer, and `cp` would still miss the last second |
+| Compare the database's file times with a time in its last record | Rejected: a torn last write looks the same, at all orderers after a power loss |
+| Trust no voting record after any crash | Rejected: a power loss with one stopped orderer would halt the cluster |
+
+**What remains, and why no check of the directory can find it.** A write-back that touches neither file leaves the store with old content, and everything else as the crash left it.
+That takes a copy of the store's files alone, or a tool that skips unchanged files and a copy from after the last heartbeat.
+
+- The only remaining trace is the inodes and times of the database's own files, which the database also creates, renames and rewrites at any moment. To tell the two apart, something outside the copied files must change with every vote.
+- That state must be durable before the vote is sent, or a power loss undoes it and looks like a write-back. It is therefore a second sync for every vote, and a copy that includes it defeats it again unless it is an inode's time.
+- This is a cost, and no impossibility: an inode time that is synced with each vote would close the last second. It was not built, since [a volume snapshot](../../old-disks-and-false-data.md#a-volume-snapshot-from-the-last-run) has the same effect and stays undetectable.
+
+**Cost.** The first start after v0.2.0 is a recovery, with one leader change per collection. So is a start after a crash and a `chown` or `chmod` of the directory's files; if that happens to 2f+1 orderers of a cluster,
+all 3f+1 must run before it continues. Each start has three more syncs, and a running orderer writes 60 bytes a second without a sync.
+
+**Tests.** `TestUsedStoreWithoutIdentityFileCountsAsCopy`, and `TestCopyWrittenBackAfterKillIsDetected`, which also asserts the boundary. `harness.HideCopy` deleted the identity file to imitate a volume snapshot, and now writes a valid one.

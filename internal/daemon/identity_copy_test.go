@@ -1,0 +1,163 @@
+package daemon
+
+import (
+	"bytes"
+	"encoding/binary"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/kv/memorykv"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// A directory of v0.2.0 has a store and no identity file, like one that provisioning or a restore has written.
+func TestUsedStoreWithoutIdentityFileCountsAsCopy(t *testing.T) {
+	const collection = 1
+	recordKey := binary.BigEndian.AppendUint64([]byte{'v'}, collection)
+	setRecord := func(store kv.Store, key, value []byte) {
+		var batch kv.Batch
+		batch.Set(key, 0, value)
+		require.NoError(t, store.Apply(&batch))
+	}
+	vote := func(store kv.Store) {
+		setRecord(store, recordKey, wire.Encode(&wire.VotingRecord{Term: 2, VotedHash: make([]byte, len(ledger.Hash{}))}))
+	}
+	follow := func(store kv.Store) {
+		setRecord(store, binary.BigEndian.AppendUint64([]byte{'c'}, collection), []byte("hash"))
+	}
+	for name, test := range map[string]struct {
+		run    func(kv.Store)
+		isCopy bool
+	}{
+		"provisioned": {func(kv.Store) {}, false},
+		"voter":       {vote, true},
+		"follower":    {follow, true},
+		"restored": {func(store kv.Store) {
+			follow(store)
+			require.NoError(t, orderer.DiscardVotes(store))
+		}, false},
+	} {
+		store := memorykv.New()
+		require.NoError(t, orderer.InitializeCollections(store, []ledger.CollectionID{collection}))
+		test.run(store)
+		d := &daemon{configuration: configuration{config: &wire.NodeConfig{DataDirectory: t.TempDir()}}, logger: slog.New(slog.DiscardHandler)}
+		require.NoError(t, d.createMissingIdentity(store))
+		require.NoError(t, orderer.InitializeCollections(store, []ledger.CollectionID{collection}))
+		require.NoError(t, d.checkStoreIdentity(store))
+		entry, _, err := store.Get(recordKey, 0)
+		var record wire.VotingRecord
+		require.NoError(t, err)
+		require.NoError(t, record.UnmarshalVT(entry.Value))
+		if record.Copied != test.isCopy {
+			t.Errorf("%s: VotingRecord.Copied = %t, expected %t", name, record.Copied, test.isCopy)
+		}
+	}
+}
+
+// copiedFile is a file's content and modification time when it was copied.
+type copiedFile struct {
+	content      []byte
+	modification time.Time
+}
+
+func readCopiedFile(path string) copiedFile {
+	return copiedFile{require.Value(os.ReadFile(path)), require.Value(os.Stat(path)).ModTime()}
+}
+
+// writeBackMethod is how a tool writes a copy over a directory.
+type writeBackMethod struct{ restoresTimes, skipsUnchanged, replacesFiles bool }
+
+func (m writeBackMethod) writeFile(t *testing.T, path string, copied copiedFile) {
+	if present := readCopiedFile(path); m.skipsUnchanged && present.modification.Equal(copied.modification) && bytes.Equal(present.content, copied.content) {
+		return
+	}
+	if m.replacesFiles {
+		require.NoError(t, os.Remove(path))
+	}
+	require.NoError(t, os.WriteFile(path, copied.content, 0o600))
+	if m.restoresTimes {
+		require.NoError(t, os.Chtimes(path, time.Time{}, copied.modification))
+	}
+}
+
+// waitForLaterFileTime returns once a write gets a later time than the earlier ones. File systems use a coarse clock.
+func waitForLaterFileTime(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "clock")
+	getTime := func() time.Time {
+		require.NoError(t, os.WriteFile(path, []byte("time"), 0o600))
+		return readCopiedFile(path).modification
+	}
+	for start := getTime(); !getTime().After(start); {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// isWriteBackDetected copies the directory of a running orderer, which then votes and is killed, and writes the copy back.
+// A nil method leaves the directory alone.
+func isWriteBackDetected(t *testing.T, method *writeBackMethod, hasHeartbeatAfterCopy bool) bool {
+	directory := t.TempDir()
+	require.NoError(t, WriteIdentityFile(directory))
+	running := require.Value(createHeartbeat(directory))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "votes"), []byte("term 1"), 0o600))
+	copies := map[string]copiedFile{}
+	for _, entry := range require.Value(os.ReadDir(directory)) {
+		copies[filepath.Join(directory, entry.Name())] = readCopiedFile(filepath.Join(directory, entry.Name()))
+	}
+	waitForLaterFileTime(t)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "votes"), []byte("term 2"), 0o600))
+	if hasHeartbeatAfterCopy {
+		require.NoError(t, running.rewriteFile())
+	}
+	require.NoError(t, running.file.Close())
+	waitForLaterFileTime(t)
+	for path, copied := range copies {
+		if method != nil {
+			method.writeFile(t, path, copied)
+		}
+	}
+	return require.Value(isCopiedDirectory(directory))
+}
+
+// A tool that skips unchanged files leaves no trace if the orderer was killed before its next heartbeat. Only the store's own files then differ.
+func TestCopyWrittenBackAfterKillIsDetected(t *testing.T) {
+	for name, method := range map[string]*writeBackMethod{
+		"no write-back":      nil,
+		"cp -r":              {},
+		"cp -a":              {restoresTimes: true},
+		"tar -x":             {restoresTimes: true, replacesFiles: true},
+		"rsync -a":           {restoresTimes: true, skipsUnchanged: true, replacesFiles: true},
+		"rsync -a --inplace": {restoresTimes: true, skipsUnchanged: true},
+	} {
+		for _, hasHeartbeat := range []bool{true, false} {
+			expected := method != nil && (hasHeartbeat || !method.skipsUnchanged)
+			if actual := isWriteBackDetected(t, method, hasHeartbeat); actual != expected {
+				t.Errorf("%s, with a heartbeat after the copy %t: isCopiedDirectory = %t, expected %t", name, hasHeartbeat, actual, expected)
+			}
+		}
+	}
+}
+
+func TestChangedModeCountsAsCopyOnlyAfterKill(t *testing.T) {
+	for _, isKilled := range []bool{true, false} {
+		directory := t.TempDir()
+		require.NoError(t, WriteIdentityFile(directory))
+		require.NoError(t, require.Value(createHeartbeat(directory)).file.Close())
+		if !isKilled {
+			require.NoError(t, WriteIdentityFile(directory))
+		}
+		waitForLaterFileTime(t)
+		for _, name := range []string{IdentityFileName, heartbeatFileName} {
+			require.NoError(t, os.Chmod(filepath.Join(directory, name), 0o640))
+		}
+		if actual := require.Value(isCopiedDirectory(directory)); actual != isKilled {
+			t.Errorf("after a kill %t: isCopiedDirectory = %t", isKilled, actual)
+		}
+	}
+}
