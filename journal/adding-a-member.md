@@ -37,7 +37,7 @@ No test combines an addition with a restore or a recovered company directory.
 Its tests let the new member's orderer ask for every earlier block and batch, stop an approver that lacks the join block, and remove a member that never approves.
 That removal takes two changes, since a directory counts an approved newcomer as a member. Fetching only from a term's approvers loses no block: they share an honest voter
 with every ordinary quorum, or else they already exchange nothing with the others.
-By reading, one race remains. If the third of three members releases its approval between those two changes, the collection has four members. The other two are then no majority, and can only close it.
+It found one race between those two changes, which was [fixed later](bugs/membership-source/late-approval-prevents-removal.md).
 
 **Tests.** `TestOperationsChangeMembers`, `TestOperationsRehearseAdmission` and `TestRandomMembershipChangesKeepHistoryValid`. A quarter of the random simulator's seeds
 end with up to three additions, removals and closures under load and faults, and compare the exports of all honest executors.

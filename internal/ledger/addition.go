@@ -56,6 +56,14 @@ func (a *Addition) isApplicable(parent *Header) bool {
 		parent.findSeatIndex(a.GetCompany()) < 0 && slices.Equal(a.Approvers, parent.ListMembers())
 }
 
+// IsWithdrawn reports whether change, which may be nil, adds a member whose removal the directory's company has approved since.
+func (c *Collection) IsWithdrawn(change *Change) bool {
+	addition := change.GetAddition()
+	return addition != nil && slices.ContainsFunc(c.ListMembershipChanges(), func(removal *MembershipChange) bool {
+		return !removal.Closes && removal.keyEpoch > change.KeyEpoch && !removal.HasApprover(addition.GetCompany())
+	})
+}
+
 // AppendSeats returns a copy of header, which adds a member, that also has the seats of its epoch.
 func AppendSeats(header *Header, seats []*Seat) *Header {
 	extended, err := decodeHeader(header.collection, wire.AppendEncoded(slices.Clip(header.Encoded), &wire.HeaderExtension{EncodedSeats: encodeSeats(seats)}))

@@ -57,8 +57,8 @@ func (o *approvalOffer) isOfferable(change *ledger.Change) bool {
 // buildMessage returns nil if no approval is pending. An orderer that has lost its voting record offers
 // no seat, so a seat is ready only if 2f+1 of its orderers can vote. Fewer could never order a recovery batch.
 // The offer omits formats that a peer of version does not know, and changes of membership in which receiver has no part.
-// It is sent even if that leaves it empty, since a
-// link has no negotiated version until a message has made it connect.
+// It is sent even if that leaves it empty: a link has no negotiated version until a message has made it connect,
+// and a voter keeps the offer of a withdrawn addition until it gets another.
 func (o *approvalOffer) buildMessage(receiver ledger.NodeID, version wire.ProtocolVersion) *wire.Message {
 	pending := o.listPending()
 	if len(pending) == 0 {
@@ -67,6 +67,9 @@ func (o *approvalOffer) buildMessage(receiver ledger.NodeID, version wire.Protoc
 	log, offer := o.log, &wire.ChangeApprovals{}
 	for _, approval := range pending {
 		if membership := approval.GetMembership(); membership != nil && !membership.HasApprover(receiver.Cluster().Company) {
+			continue
+		}
+		if log.collection.IsWithdrawn(approval.Change) {
 			continue
 		}
 		if (approval.Seat == nil || !log.isRecovering()) && approval.GetFormat().GetWireVersion() <= version {
@@ -116,7 +119,9 @@ func (o *approvalOffer) sendToVoter(peer ledger.NodeID) {
 	}
 }
 
-// countAwaitedChanges excludes a format change, without which the collection works fully.
+// countAwaitedChanges excludes a format change, without which the collection works fully, and a withdrawn addition.
 func (o *approvalOffer) countAwaitedChanges() int {
-	return len(slices.DeleteFunc(o.listPending(), (*ledger.Approval).IsFormatChange))
+	return len(slices.DeleteFunc(o.listPending(), func(approval *ledger.Approval) bool {
+		return approval.IsFormatChange() || o.log.collection.IsWithdrawn(approval.Change)
+	}))
 }

@@ -195,6 +195,10 @@ func (v *voter) CheckBlock(block *consensus.Block, parent *ledger.Header, receiv
 	if err := cmp.Or(v.log.directory.VerifyChange(v.log.self.Cluster().Company, header), header.CheckSeats(v.log.committee.ListSeats())); err != nil {
 		return err
 	}
+	// The new member could leave the approvers of a later removal without a majority. The leader may not know of the withdrawal.
+	if v.log.collection.IsWithdrawn(header.Change) {
+		return consensus.ErrDeferred
+	}
 	if v.log.exceedsEpochRate(header.Change, time.Unix(0, header.TimestampNs)) {
 		return fmt.Errorf("the member has replaced its seat %d times within %s", maxSeatChangeCount, seatChangeWindow)
 	}

@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,13 +8,16 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
 
 // c withholds its approval of d's addition until a and b have approved the first of the two removals that omit c and d.
-func TestKnownBugLateApprovalOfAdditionPreventsRemoval(t *testing.T) {
-	t.Parallel()
-	s := newScenario(t, 0, sim.NewTopology(1, 1, 0, 0, "a+b+c", "d"))
+// With isLeaderFaulty, c's voters also keep the earlier offers of a and b, and one of them leads.
+func checkLateApprovalOfAddition(t *testing.T, format ledger.Format, isLeaderFaulty bool) {
+	topology := sim.NewTopology(1, 1, 0, 0, "a+b+c", "d")
+	topology.Format = format
+	s := newScenario(t, 0, topology)
 	collection := s.FindCollection("a+b+c")
 	s.startNodes()
 	s.awaitReceipt(s.submitAdd(3, collection, 0))
@@ -30,18 +32,47 @@ func TestKnownBugLateApprovalOfAdditionPreventsRemoval(t *testing.T) {
 			s.requireNoError(s.RunUntil(5*time.Minute, "the updates", o.IsIdle))
 		}
 	}
-	s.isDropped = func(_ ledger.NodeID, message *wire.Message) bool { return message.GetApprovals() != nil }
+	isWithheld, isIgnoringOffers := true, false
+	s.Network.OnDeliver = func(from, to *simnet.Host, message *wire.Message) bool {
+		if message.GetApprovals() == nil {
+			return true
+		}
+		if from.GetID().Cluster().Company == 3 {
+			return !isWithheld
+		}
+		return !isIgnoringOffers || to.GetID().Cluster().Company != 3
+	}
 	require.Value(s.ApproveAddition(collection, 4))
-	approveRemoval(4)
-	s.isDropped = nil
 	s.runFor(30 * time.Second)
+	isIgnoringOffers = isLeaderFaulty
+	approveRemoval(4)
+	proposals := s.recordProposals(collection)
+	getLeader := func() ledger.NodeID { return s.getLeader(collection, s.getStatus(firstCluster.Orderer(0), collection).Term) }
+	for isLeaderFaulty && getLeader().Cluster().Company != 3 {
+		s.GetNode(getLeader()).Crash(sim.KillProcess)
+		s.awaitReceipt(s.submitAdd(3, collection, 0))
+		s.restartNodes()
+		s.runFor(5 * time.Second)
+	}
+	isWithheld = false
+	s.runFor(30 * time.Second)
+	hasProposal := false
+	for _, header := range *proposals {
+		hasProposal = hasProposal || header.Change.GetAddition() != nil
+	}
+	s.awaitReceipt(s.submitAdd(1, collection, 0))
 	s.stopCompany(3)
 	approveRemoval(3)
-	write := s.submitAdd(2, collection, 0)
-	var violation error
-	if s.runFor(time.Minute); write.Receipt == nil {
-		violation = errors.New("a and b have approved the removals of c and d, but a write has no receipt after a minute")
-	}
-	s.requireTrue(s.getTip(collection).HasMember(4), "the addition has not committed")
-	require.ExpectFailure(t, violation, "has no receipt")
+	s.requireNoError(s.checkReceipt(s.submitAdd(2, collection, 0)))
+	s.requireTrue(hasProposal == isLeaderFaulty, "a leader has proposed the addition: %t, expected %t", hasProposal, isLeaderFaulty)
+	s.requireTrue(len(s.getTip(collection).ListMembers()) == 2, "the members are %v, expected a and b", s.getTip(collection).ListMembers())
+	s.requireNoPendingChange(1, 2)
+}
+
+func TestLateApprovalOfWithdrawnAdditionPreventsNoRemoval(t *testing.T) {
+	runInFormats3And4(t, func(t *testing.T, format ledger.Format) {
+		t.Parallel()
+		checkLateApprovalOfAddition(t, format, false)
+		checkLateApprovalOfAddition(t, format, true)
+	})
 }

@@ -1,9 +1,16 @@
-# A late approval of an addition leaves two members without a majority
+# A late approval of an addition left two members without a majority
 
-**Open.** Found by a model-written review of [adding a member](../../adding-a-member.md), and reproduced in the simulator.
+**Found by** a model-written review of [adding a member](../../adding-a-member.md), and reproduced in the simulator.
 
-**Symptom.** Two of three members withdraw a newcomer and then remove the third, which has withheld its approval. If that approval arrives between the two changes, the collection has four members. The removals then never commit.
+**Symptom.** Two of three members withdrew a newcomer and then removed the third, which had withheld its approval. If that approval arrived between the two changes, the collection had four members. The removals then never committed.
 
-**Cause.** The first removal does not void the addition until it commits, and two of four members are no majority.
+**Cause.** The first removal did not void the addition until it committed, and two of four members are no majority.
 
-**Test.** `TestKnownBugLateApprovalOfAdditionPreventsRemoval`.
+**Fix.** An orderer whose company has approved a newcomer's removal no longer offers that addition, and does not vote for it. A quorum of three members needs every company, so a faulty leader that
+has all signatures cannot commit it either. The rule only withholds votes, so it applies in every format. The addition and its removal then both stay out of the log, and neither counts as pending.
+
+**Boundary.** An addition that commits before the update with the withdrawal is a completed one, and two of its four members can only close the collection.
+
+**Cost.** Such an orderer repeats an empty offer every 16 s until the log has a later key, since a voter keeps the last offer of each sender.
+
+**Test.** `TestLateApprovalOfWithdrawnAdditionPreventsNoRemoval`.
