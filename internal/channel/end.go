@@ -49,10 +49,18 @@ type Signer struct {
 }
 
 // Create returns the ends of a new channel, in the order of locations.
-func Create(name string, signers []Signer, locations [2]Location) (ends [2]*End) {
+func Create(name string, signers []Signer, locations [2]Location) [2]*End {
+	var salts [2][saltBytes]byte
+	for index := range salts {
+		_, _ = rand.Read(salts[index][:]) // crypto/rand.Read never fails.
+	}
+	return CreateWithSalts(name, signers, locations, salts)
+}
+
+// CreateWithSalts is Create for a simulation, which must be repeatable.
+func CreateWithSalts(name string, signers []Signer, locations [2]Location, salts [2][saltBytes]byte) (ends [2]*End) {
 	for index, location := range locations {
-		end := &End{Name: name, key: &wire.ChannelKey{Salt: make([]byte, saltBytes)}}
-		_, _ = rand.Read(end.key.Salt) // crypto/rand.Read never fails.
+		end := &End{Name: name, key: &wire.ChannelKey{Salt: salts[index][:]}}
 		for _, signer := range signers {
 			end.Signers = append(end.Signers, signer.Name)
 			end.key.ReleaseKeyDigests = append(end.key.ReleaseKeyDigests, computeKeysDigest(signer.FirstReleaseKeys))

@@ -16,11 +16,13 @@ import (
 
 var (
 	sequenceFirstSeed = flag.Uint64("membership-first-seed", 1, "the first seed of TestRandomMembershipSequences")
-	sequenceSeedCount = flag.Uint64("membership-seeds", 16, "its number of seeds")
+	sequenceSeedCount = flag.Uint64("membership-seeds", 32, "its number of seeds")
 )
 
 const (
 	changesPerSequence = 6
+	// The seeds from firstSeedWithTransfers on also move lots between collections.
+	firstSeedWithTransfers = 17
 	// sequenceRetention exceeds an outage, after which a client must still get the receipt for its retry.
 	sequenceRetention = 30 * time.Second
 )
@@ -34,6 +36,9 @@ type membershipSequence struct {
 	founders, seatOwners map[ledger.CollectionID][]ledger.CompanyID
 	// unclosed has the collections from which a company was removed, and which it has not closed.
 	unclosed map[ledger.CompanyID][]ledger.CollectionID
+	// closers has the last members of each closed collection.
+	closers  map[ledger.CollectionID][]ledger.CompanyID
+	channels []*sim.Channel
 }
 
 func newMembershipSequence(s *scenario) *membershipSequence {
@@ -42,6 +47,7 @@ func newMembershipSequence(s *scenario) *membershipSequence {
 	q := &membershipSequence{
 		scenario: s, members: map[ledger.CollectionID][]ledger.CompanyID{}, founders: map[ledger.CollectionID][]ledger.CompanyID{},
 		seatOwners: map[ledger.CollectionID][]ledger.CompanyID{}, unclosed: map[ledger.CompanyID][]ledger.CollectionID{},
+		closers: map[ledger.CollectionID][]ledger.CompanyID{},
 	}
 	for _, c := range s.Collections {
 		q.members[c.ID], q.founders[c.ID], q.seatOwners[c.ID] = c.ListMembers(), c.ListMembers(), c.ListMembers()
@@ -101,6 +107,15 @@ func (q *membershipSequence) submitReads(absent ledger.CompanyID) (required []*s
 	return required
 }
 
+// changeMembershipUnderLoad starts transfers at random times during the approvers' updates.
+func (q *membershipSequence) changeMembershipUnderLoad(collection *ledger.Collection, change *ledger.MembershipChange) {
+	q.ChangeMembership(collection, change)
+	for range q.channels {
+		q.runFor(time.Duration(q.Random.IntN(600)) * time.Millisecond)
+		q.startTransfers()
+	}
+}
+
 // removeMember may find company stopped since before the last reads, which its other collections then name.
 func (q *membershipSequence) removeMember(collection *ledger.Collection, company ledger.CompanyID) bool {
 	remaining := slices.DeleteFunc(slices.Clone(q.members[collection.ID]), func(member ledger.CompanyID) bool { return member == company })
@@ -116,7 +131,7 @@ func (q *membershipSequence) removeMember(collection *ledger.Collection, company
 			q.runFor(2 * time.Second)
 		}
 	}
-	q.ChangeMembership(collection, removal)
+	q.changeMembershipUnderLoad(collection, removal)
 	q.members[collection.ID], q.unclosed[company] = remaining, append(q.unclosed[company], collection.ID)
 	q.waitForHeader(collection, func(tip *ledger.Header) bool { return tip.HasRemoved(company) })
 	return true
@@ -128,7 +143,8 @@ func (q *membershipSequence) closeCollection(collection *ledger.Collection) bool
 	if err != nil {
 		return false
 	}
-	q.ChangeMembership(collection, closure)
+	q.changeMembershipUnderLoad(collection, closure)
+	q.closers[collection.ID] = members
 	delete(q.members, collection.ID)
 	q.waitForHeader(collection, (*ledger.Header).IsClosed)
 	return true
@@ -152,6 +168,7 @@ func (q *membershipSequence) addCompany(collection *ledger.Collection, company l
 	if err != nil {
 		return false
 	}
+	q.startTransfers()
 	q.runWithOutage()
 	q.requireNoError(joinCollection())
 	q.members[collection.ID] = slices.Sorted(slices.Values(append(q.members[collection.ID], company)))
@@ -245,6 +262,7 @@ func (q *membershipSequence) runSteps() {
 		for _, transaction := range q.submitReads(0) {
 			q.requireApplied(transaction)
 		}
+		q.startTransfers()
 		q.applyRandomChange()
 		q.runWithOutage()
 		q.waitForConvergence()
@@ -260,6 +278,7 @@ func (q *membershipSequence) runSteps() {
 	for _, transaction := range q.submitReads(0) {
 		q.requireApplied(transaction)
 	}
+	q.finishTransfers()
 	q.waitForConvergence()
 }
 
@@ -280,6 +299,14 @@ func TestRandomMembershipSequences(t *testing.T) {
 			if seed/uint64(len(topologies))%2 == 1 {
 				q.retainVersions(sequenceRetention, q.listCompanies()...)
 			}
+			if seed >= firstSeedWithTransfers {
+				q.createChannels()
+			}
+			t.Cleanup(func() {
+				if t.Failed() {
+					t.Log(q.Counters)
+				}
+			})
 			q.runSteps()
 		})
 	}
