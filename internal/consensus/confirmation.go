@@ -80,7 +80,9 @@ func (r *Replica) excludeSupplier(supplier ledger.NodeID) {
 	if supplier != 0 && !slices.Contains(f.excludedSuppliers, supplier) {
 		f.excludedSuppliers = append(f.excludedSuppliers, supplier)
 	}
-	if !slices.ContainsFunc(r.peers, func(peer ledger.NodeID) bool { return peer.Cluster() == r.Self.Cluster() && !r.isExcludedSupplier(peer) }) {
+	if !slices.ContainsFunc(r.peers, func(peer ledger.NodeID) bool {
+		return peer.Cluster() == r.Self.Cluster() && !r.isExcludedSupplier(peer)
+	}) {
 		f.excludedSuppliers = nil
 	}
 }

@@ -34,7 +34,9 @@ func (l *collectionLog) listAwaitedMembers() (awaited []awaitedMember) {
 		}
 	}
 	for _, company := range l.committee.Members {
-		isLeaving := func(change *ledger.MembershipChange) bool { return change.Closes || change.Omits(l.collection, company) }
+		isLeaving := func(change *ledger.MembershipChange) bool {
+			return change.Closes || change.Omits(l.collection, company)
+		}
 		if l.voter != nil && company != l.self.Cluster().Company && slices.ContainsFunc(l.membershipChanges, isLeaving) && l.canBeReadWithout(company) {
 			awaited = append(awaited, awaitedMember{company: company})
 		}

@@ -47,7 +47,9 @@ func checkLateApprovalOfAddition(t *testing.T, format ledger.Format, isLeaderFau
 	isIgnoringOffers = isLeaderFaulty
 	approveRemoval(4)
 	proposals := s.recordProposals(collection)
-	getLeader := func() ledger.NodeID { return s.getLeader(collection, s.getStatus(firstCluster.Orderer(0), collection).Term) }
+	getLeader := func() ledger.NodeID {
+		return s.getLeader(collection, s.getStatus(firstCluster.Orderer(0), collection).Term)
+	}
 	for isLeaderFaulty && getLeader().Cluster().Company != 3 {
 		s.GetNode(getLeader()).Crash(sim.KillProcess)
 		s.awaitReceipt(s.submitAdd(3, collection, 0))

@@ -29,7 +29,9 @@ func (s *scenario) requireLogHeldFor(collection *ledger.Collection, companyName 
 
 func (s *scenario) waitForPruningAt(collection *ledger.Collection, company ledger.CompanyID) {
 	s.t.Helper()
-	s.runUntil("pruning", func() bool { return s.getStatus(ledger.ClusterID{Company: company}.Orderer(0), collection).FirstHeight > 50 })
+	s.runUntil("pruning", func() bool {
+		return s.getStatus(ledger.ClusterID{Company: company}.Orderer(0), collection).FirstHeight > 50
+	})
 }
 
 // startWithMissedRead stops d, and lets partners read a block of all that d lacks.
