@@ -30,7 +30,7 @@ its name, contracts, positions, feeds and idempotency keys.
 - A removed company's orderer with an empty disk waited 4 s for each former partner between two responses of its own cluster (seed 378). It now asks only the approvers
   of its term. That changes no check of a fetched block.
 
-**Limits.** That pause of a collection of two remains. A seat that votes only after a second change would remove it. The new member's nodes count messages from before their update as misbehavior.
+**Limits.** That pause of a collection of two [ends with format 4](bugs/membership-source/addition-pauses-two-members.md). The new member's nodes count messages from before their update as misbehavior.
 No test combines an addition with a restore or a recovered company directory.
 
 **Review.** An independent model-written review read the changes to consensus and the orderer, and found no fault in the safety argument. It found [two bugs with a retention](version-retention.md#review).

@@ -139,16 +139,29 @@ func (c *Committee) hasClusterVoted(set VoterSet, seat int) bool {
 	return set.countSeat(seat) >= 2*c.faults+1
 }
 
-// IsQuorum reports whether more than two thirds of the clusters have voted. Any
+// IsQuorum reports whether more than two thirds of the clusters have voted, without that of a joining member. Any
 // two quorums share a cluster, and in it an honest orderer.
 func (c *Committee) IsQuorum(set VoterSet) bool {
-	clusterCount := 0
-	for seat := range set {
-		if c.hasClusterVoted(set, seat) {
-			clusterCount++
+	return c.isQuorumOfSeats(func(seat int) bool { return seat < len(set) && c.hasClusterVoted(set, seat) })
+}
+
+func (c *Committee) isQuorumOfSeats(isIncluded func(seat int) bool) bool {
+	seatCount, includedCount := 0, 0
+	for seat, company := range c.Members {
+		if c.Genesis.IsJoining(company) {
+			continue
+		}
+		if seatCount++; isIncluded(seat) {
+			includedCount++
 		}
 	}
-	return clusterCount >= CountQuorumClusters(len(set))
+	return includedCount >= CountQuorumClusters(seatCount)
+}
+
+// FindJoiningSeat returns the cluster of the member that counts for no quorum in this epoch.
+func (c *Committee) FindJoiningSeat() (_ ledger.ClusterID, found bool) {
+	company := ledger.CompanyID(c.Genesis.Membership.GetJoiningMember())
+	return c.GetCluster(company), company != 0
 }
 
 // CountQuorumClusters returns the number of clusters in a quorum of a collection with memberCount members.

@@ -56,7 +56,7 @@ func (c *Committee) isOrderable(change *ledger.MembershipChange) bool {
 
 // CanContinueWithout reports whether the members that have no part in change are a quorum.
 func (c *Committee) CanContinueWithout(change *ledger.MembershipChange) bool {
-	return c.countSeats()-len(change.Approvers) >= CountQuorumClusters(c.countSeats())
+	return c.isQuorumOfSeats(func(seat int) bool { return !change.HasApprover(c.Members[seat]) })
 }
 
 // ListDependentsToClose returns the collections that must be closed before change closes collection. The approvers of a change

@@ -26,6 +26,17 @@ type Addition struct {
 // GetCompany returns the new member.
 func (a *Addition) GetCompany() CompanyID { return CompanyID(a.Seat.Company) }
 
+// StartsJoining reports whether the approvers remain a quorum without the new member under rules. Every quorum of three members
+// would otherwise include it, and nothing could commit until it has installed the export.
+func (a *Addition) StartsJoining(rules *Rules) bool {
+	return rules.HasJoiningMembers && len(a.Approvers) == 2
+}
+
+// IsJoining reports whether company was added through this block, and counts for no quorum yet.
+func (h *Header) IsJoining(company CompanyID) bool {
+	return company != 0 && CompanyID(h.Membership.GetJoiningMember()) == company
+}
+
 // EncodeChange returns the change that adds the member to collection, with the key of rotation.
 func (a *Addition) EncodeChange(collection CollectionID, rotation *wire.Change) *wire.Change {
 	return encodeExtendedChange(collection, rotation, &wire.ChangeExtension{Addition: &wire.Addition{Approvers: encodeCompanies(a.Approvers), Seat: a.Seat}})

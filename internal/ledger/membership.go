@@ -117,12 +117,17 @@ func (m *MembershipChange) isApplicable(parent *Header) bool {
 // deriveMembership returns the Membership of a child of parent. change may be nil.
 func deriveMembership(parent *Header, change *Change) *wire.Membership {
 	m, addition := change.GetMembership(), change.GetAddition()
-	if m == nil && addition == nil {
+	endsJoining := change != nil && change.Seat != nil && parent.IsJoining(CompanyID(change.Seat.Company))
+	if m == nil && addition == nil && !endsJoining {
 		return parent.Membership
 	}
 	derived := &wire.Membership{RemovedMembers: parent.Membership.GetRemovedMembers(), AddedMembers: parent.Membership.GetAddedMembers()}
 	switch {
+	case endsJoining:
 	case addition != nil:
+		if addition.StartsJoining(parent.GetRules()) {
+			derived.JoiningMember = addition.Seat.Company
+		}
 		derived.AddedMembers = append(slices.Clip(derived.AddedMembers), &wire.AddedMember{
 			Company: addition.Seat.Company, KeyEpoch: change.KeyEpoch, Height: parent.Height + 1, Position: parent.GetLastPosition(),
 		})

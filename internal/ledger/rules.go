@@ -56,6 +56,8 @@ type Rules struct {
 	AdoptsAfterRemoval bool
 	// HasVersionHolds: a block may start or end a hold, during which the earliest position does not move.
 	HasVersionHolds bool
+	// HasJoiningMembers: two members that add a third remain a quorum until that one has changed its seat.
+	HasJoiningMembers bool
 
 	// Decryption and authentication.
 

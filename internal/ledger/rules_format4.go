@@ -13,6 +13,7 @@ func buildFormat4Rules() Rules {
 	rules.CopiesUnsharedEntries = true
 	rules.AdoptsAfterRemoval = true
 	rules.HasVersionHolds = true
+	rules.HasJoiningMembers = true
 
 	// Decryption and authentication.
 

@@ -72,11 +72,17 @@ func (o *approvalOffer) buildMessage(receiver ledger.NodeID, version wire.Protoc
 		if log.collection.IsWithdrawn(approval.Change) {
 			continue
 		}
-		if (approval.Seat == nil || !log.isRecovering()) && approval.GetFormat().GetWireVersion() <= version {
+		if (approval.Seat == nil || o.canOfferSeat()) && approval.GetFormat().GetWireVersion() <= version {
 			offer.Approvals = append(offer.Approvals, approval.Encode())
 		}
 	}
 	return &wire.Message{Body: &wire.Message_Approvals{Approvals: offer}}
+}
+
+// canOfferSeat is false at a joining member until it has caught up, since every quorum needs it from that change on.
+func (o *approvalOffer) canOfferSeat() bool {
+	log := o.log
+	return !log.isRecovering() && (!log.history.committed.IsJoining(log.self.Cluster().Company) || log.isCaughtUp())
 }
 
 // isChangePending reports whether the committed log could still take change.

@@ -94,7 +94,7 @@ func (l *collectionLog) findLateMember(dependency *collectionLog) (_ ledger.Comp
 	}
 	l.saveStartedMembers()
 	for _, company := range l.committee.Members {
-		if _, hasStarted := l.started.isSaved[company]; !hasStarted && source.HasMember(company) {
+		if _, hasStarted := l.started.isSaved[company]; !hasStarted && source.HasMember(company) && !committed.IsJoining(company) {
 			return company, true
 		}
 	}
@@ -102,9 +102,13 @@ func (l *collectionLog) findLateMember(dependency *collectionLog) (_ ledger.Comp
 }
 
 // FindUnprotectedSeat returns the seat of a member that is known to be late, while dependency cannot hold its versions for that
-// member, as in format 3. Unlike a hold, this delays reads, so an outage alone must not cause it.
+// member, as in format 3. Unlike a hold, this delays reads, so an outage alone must not cause it. It also returns the seat of a
+// joining member, which relies on every quorum of three members having checked the blocks that a read names.
 func (a logAdapter) FindUnprotectedSeat(id ledger.CollectionID) (_ ledger.ClusterID, found bool) {
 	l, source := a.log, a.log.logByID[id].history.committed
+	if seat, isJoining := l.committee.FindJoiningSeat(); isJoining {
+		return seat, true
+	}
 	if len(l.started.isLate) == 0 || l.voter == nil || source.GetRules().HasVersionHolds || source.VersionRetention.GetSeconds() == 0 {
 		return ledger.ClusterID{}, false
 	}

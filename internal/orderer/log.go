@@ -382,6 +382,14 @@ func (l *collectionLog) getLeader() ledger.NodeID {
 	return l.committee.GetLeader(max(l.history.delivered.Term, l.committee.GetFirstTerm()))
 }
 
+// isCaughtUp reports whether the log has reached what its sources had committed when the orderer started.
+func (l *collectionLog) isCaughtUp() bool {
+	if l.voter != nil {
+		return l.voter.replica.IsCaughtUp()
+	}
+	return l.catchUp.isCaughtUp()
+}
+
 func (l *collectionLog) isReady() bool {
 	if l.isAwaitingUpdate || l.isOutdated() {
 		return false

@@ -206,6 +206,9 @@ func (v *voter) CheckBlock(block *consensus.Block, parent *ledger.Header, receiv
 	if !isKnown {
 		return consensus.ErrDeferred
 	}
+	if _, isJoining := v.log.committee.FindJoiningSeat(); isJoining && len(reads) > 0 {
+		return fmt.Errorf("block %d reads a dependency before the added member votes", header.Height)
+	}
 	err := v.log.frontiers.CheckVector(header, parent, reads, arrivalHeights, receivedAt)
 	if err == nil && !v.log.hold.checkProposal(header, parent) {
 		err = consensus.ErrDeferred

@@ -871,7 +871,9 @@ type Membership struct {
 	// Oldest first. Their seats follow the descriptor's in Header.seat_versions.
 	AddedMembers []*AddedMember `protobuf:"bytes,3,rep,name=added_members,json=addedMembers,proto3" json:"added_members,omitempty"`
 	// The members that the closure omits are no majority, so no other copy of the log can accept writes either.
-	ClosedForAll  bool `protobuf:"varint,4,opt,name=closed_for_all,json=closedForAll,proto3" json:"closed_for_all,omitempty"`
+	ClosedForAll bool `protobuf:"varint,4,opt,name=closed_for_all,json=closedForAll,proto3" json:"closed_for_all,omitempty"`
+	// Since format 4: an added third member that no quorum needs yet, or zero. Its first change of seat ends that.
+	JoiningMember uint32 `protobuf:"varint,5,opt,name=joining_member,json=joiningMember,proto3" json:"joining_member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -932,6 +934,13 @@ func (x *Membership) GetClosedForAll() bool {
 		return x.ClosedForAll
 	}
 	return false
+}
+
+func (x *Membership) GetJoiningMember() uint32 {
+	if x != nil {
+		return x.JoiningMember
+	}
+	return 0
 }
 
 // AddedMember describes a join block: the one that added a company to a collection.
@@ -2100,13 +2109,14 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\x0eClockExtension\x12'\n" +
 	"\x10log_time_debt_ns\x18( \x01(\x03R\rlogTimeDebtNs\"=\n" +
 	"\rHoldExtension\x12,\n" +
-	"\x12version_hold_count\x18) \x01(\x04R\x10versionHoldCount\"\xb0\x01\n" +
+	"\x12version_hold_count\x18) \x01(\x04R\x10versionHoldCount\"\xd7\x01\n" +
 	"\n" +
 	"Membership\x12'\n" +
 	"\x0fremoved_members\x18\x01 \x03(\rR\x0eremovedMembers\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12;\n" +
 	"\radded_members\x18\x03 \x03(\v2\x16.cordon.v1.AddedMemberR\faddedMembers\x12$\n" +
-	"\x0eclosed_for_all\x18\x04 \x01(\bR\fclosedForAll\"x\n" +
+	"\x0eclosed_for_all\x18\x04 \x01(\bR\fclosedForAll\x12%\n" +
+	"\x0ejoining_member\x18\x05 \x01(\rR\rjoiningMember\"x\n" +
 	"\vAddedMember\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12\x1b\n" +
 	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\x12\x16\n" +

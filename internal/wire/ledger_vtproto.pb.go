@@ -801,6 +801,11 @@ func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.JoiningMember != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JoiningMember))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ClosedForAll {
 		i--
 		if m.ClosedForAll {
@@ -2121,6 +2126,9 @@ func (m *Membership) SizeVT() (n int) {
 	}
 	if m.ClosedForAll {
 		n += 2
+	}
+	if m.JoiningMember != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.JoiningMember))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4655,6 +4663,25 @@ func (m *Membership) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ClosedForAll = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoiningMember", wireType)
+			}
+			m.JoiningMember = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JoiningMember |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9307,6 +9334,25 @@ func (m *Membership) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ClosedForAll = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoiningMember", wireType)
+			}
+			m.JoiningMember = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JoiningMember |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

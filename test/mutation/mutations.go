@@ -236,7 +236,7 @@ var mutations = []mutation{
 	disable("Key rotation: from a member", "internal/deploy/company/key_rotation.go", "!slices.Contains(member.ListRemainingMembers(collection), d.state.Spec.GetCompanyID(sender))"),
 	disable("Key rotation: no skipped update", "internal/deploy/update/merge.go", "!keyring.HasKey(secret)"),
 	{"Header: no padded seat version", "internal/ledger/change.go", " && a.SizeVT() == b.SizeVT()", ""},
-	{"Offer: no seat while recovering", "internal/orderer/approval_offer.go", "|| !log.isRecovering()", "|| true"},
+	{"Offer: no seat while recovering", "internal/orderer/approval_offer.go", "return !log.isRecovering() && ", "return "},
 	{"Offer: no abandoned rotation", "internal/orderer/approval_offer.go", "&& !isAbandoned", "&& (!isAbandoned || true)"},
 	disable("Update: an orderer skips no new collection", "internal/deploy/update/merge.go", "earlier.FindCollection(collection.ID) == nil"),
 	disable("Reshare: a confirmed share survives", "internal/deploy/reshare/executor.go", "t.Request.Serial <= state.RequestSerial"),

@@ -38,7 +38,8 @@ func (d *Directory) planAddition(plan *MembershipPlan, name string) (err error) 
 		return err
 	}
 	plan.change = &ledger.MembershipChange{Approvers: approvers}
-	plan.NeedsAddedMember = consensus.CountQuorumClusters(len(approvers)+1) > len(approvers)
+	plan.NeedsAddedMember = consensus.CountQuorumClusters(len(approvers)+1) > len(approvers) &&
+		!plan.addition.StartsJoining(plan.collection.GetApprovedFormat().GetRules())
 	for _, company := range approvers {
 		if company != member.GetID() {
 			plan.OtherApprovers = append(plan.OtherApprovers, member.Directory.FindCompany(company).Name)

@@ -18,8 +18,8 @@ func TestContradictingInvitationsAreRefused(t *testing.T) {
 	c.requireError(c.runStep("c", joinCollection), "has no key")
 	c.runSteps("a", func(d *Directory) error {
 		plan, err := d.ChangeMembers(MembershipOptions{Collection: "a+b", AddedMember: "c", ExchangeDirectory: c.exchange})
-		if len(plan.LostDependencies) > 0 || plan.SameMembers != "all" || !plan.NeedsAddedMember {
-			t.Errorf("the plan is %+v, expected no lost dependency, the members of all, and a pause", plan)
+		if len(plan.LostDependencies) > 0 || plan.SameMembers != "all" || plan.NeedsAddedMember {
+			t.Errorf("the plan is %+v, expected no lost dependency, the members of all, and no pause", plan)
 		}
 		return err
 	})

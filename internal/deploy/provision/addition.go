@@ -122,6 +122,9 @@ func (m *Member) AcceptInvitation(env Environment, invitation Invitation, secret
 	if change.GetAddition().GetCompany() != m.GetID() || !bytes.Equal(FindLastAddition(joined.Directory.FindCollection(id)).Encoded, change.Encoded) {
 		return nil, fmt.Errorf("the join block does not add %q with the key of epoch %d that it was sent", m.Manifest.Name, secret.KeyEpoch)
 	}
+	if collection := joined.Directory.FindCollection(id); collection.JoinBlock.IsJoining(m.GetID()) {
+		return joined.ApproveChange(env, joined.BuildSeatChange(collection, int(change.GetAddition().Seat.Shard)))
+	}
 	return joined, nil
 }
 

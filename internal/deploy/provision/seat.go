@@ -24,9 +24,11 @@ func (m *Member) GetSeat(collection *ledger.Collection) *wire.Seat {
 }
 
 // BuildSeatChange returns the change that seats the current orderers of shard in collection, or nil if it is approved already.
+// A joining member's first change keeps its orderers, and makes them count for quorums.
 func (m *Member) BuildSeatChange(collection *ledger.Collection, shard int) *wire.Change {
 	earlier, seat := m.GetSeat(collection), ledger.BuildSeat(m.Manifest, shard)
-	if seat.Shard == earlier.Shard && seat.Generation == earlier.Generation {
+	isJoining := earlier.Revision == 0 && ledger.NewGenesisHeader(collection).IsJoining(m.GetID())
+	if seat.Shard == earlier.Shard && seat.Generation == earlier.Generation && !isJoining {
 		return nil
 	}
 	seat.Revision = earlier.Revision + 1

@@ -36,7 +36,10 @@ type uploadStage struct {
 // of this company has it earlier, so none proposes, forwards or offers a body that is still in transit. The
 // leader's member gets its copy last, since the voters that lack a proposed body would all ask the leader for it.
 func (o *outbox) uploadBatch(sent *sentBatch) {
-	relays := o.selectRelays(func(ledger.NodeID) bool { return false })
+	// A joining member may not run the collection yet, and fetches the batch if it does.
+	relays := slices.DeleteFunc(o.selectRelays(func(ledger.NodeID) bool { return false }), func(relay ledger.NodeID) bool {
+		return o.log.GetCommittee().Genesis.IsJoining(relay.Cluster().Company)
+	})
 	if sent.ByteCount*len(relays) <= maxUnawaitedBytes && !slices.ContainsFunc(relays, o.isLinkBusy) {
 		o.sendToRelays([]*ledger.Batch{sent.Batch}, relays)
 		o.offerFirst(sent)
