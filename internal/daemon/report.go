@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -132,9 +133,17 @@ func (c configuration) buildReport(store kv.Store, running *runningNode, copySto
 	if err := copyStore(); err != nil {
 		return nil, err
 	}
-	for index := 0; self.Role() == ledger.RoleExecutor && index < len(report.Collections); index++ {
-		part := report.Collections[index]
-		if err := executor.ReportRestoreLimits(running.records, c.directory, c.directory.FindCollection(ledger.CollectionID(part.Collection)), part); err != nil {
+	for _, part := range slices.Clone(report.Collections) {
+		if self.Role() != ledger.RoleExecutor {
+			break
+		}
+		err := executor.ReportRestoreLimits(running.records, c.directory, c.directory.FindCollection(ledger.CollectionID(part.Collection)), part)
+		if running.status != nil {
+			err = cmp.Or(executor.CheckStateIsStored(running.records, part.Collection, part.Position), err)
+		}
+		if errors.Is(err, records.ErrIncomplete) {
+			report.Collections = slices.DeleteFunc(report.Collections, func(other *wire.CollectionReport) bool { return other == part })
+		} else if err != nil {
 			return nil, wrapError(part.Name, err)
 		}
 	}

@@ -21,6 +21,9 @@ func ScanUnpurgedRecords(ctx context.Context, store *records.Store, collection, 
 	if err != nil {
 		return err
 	}
+	if err := CheckStateIsStored(store, collection, position); err != nil {
+		return err
+	}
 	if err := checkPositionNotLost(store, collection, progress.Height, position); err != nil {
 		return err
 	}
@@ -47,6 +50,22 @@ func ScanUnpurgedRecords(ctx context.Context, store *records.Store, collection, 
 		return visitErr == nil
 	})
 	return errors.Join(err, visitErr)
+}
+
+// CheckStateIsStored returns records.ErrIncomplete unless store can tell the state at position, which it had reached earlier.
+// A state transfer can have replaced that state since, or have stored later blocks beside a genesis whose position only the first block shows.
+func CheckStateIsStored(store *records.Store, collection, position uint64) error {
+	progress, err := ReadProgress(store, ledger.CollectionID(collection))
+	if err = cmp.Or(err, store.CheckComplete(collection)); err != nil {
+		return err
+	}
+	if base := store.GetBase(collection); position < base.GetPosition() {
+		return fmt.Errorf("a base at position %d has replaced position %d: %w", base.Position, position, records.ErrIncomplete)
+	}
+	if progress.Height == 0 && store.MeasureLogBytes(collection) > 0 {
+		return records.ErrIncomplete
+	}
+	return nil
 }
 
 // checkPositionNotLost returns an error if a restart in the log of store has abandoned position. lastHeight is that of its last block, or zero.

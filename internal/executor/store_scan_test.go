@@ -65,3 +65,18 @@ func TestOfflineScanFindsTheGenesisOfAnAddedMember(t *testing.T) {
 	}
 	requireScannedKeys(t, store, 0, "kept secret")
 }
+
+// A state transfer stores the blocks in descending order, and the progress last.
+func TestOfflineScanRefusesAStoreInItsFirstStateTransfer(t *testing.T) {
+	store := records.NewStore(memorykv.New())
+	require.Value(store.InstallGenesisRecords(scannedCollection, nil))
+	writes := []*wire.RecordWrite{{Namespace: uint32(records.NamespaceUser), Key: []byte("later"), Data: []byte("1"), Position: 9}}
+	require.NoError(t, store.Update(scannedCollection, func(batch *records.Batch) {
+		batch.PutWrites(9, writes)
+		batch.PutBlock(9, wire.Encode(&wire.BlockRecord{Header: wire.Encode(&wire.Header{Height: 9, FirstPosition: 9}), Writes: writes}))
+	}))
+	require.ErrorIs(t, ScanUnpurgedRecords(t.Context(), store, scannedCollection, 0, func(key, _ []byte) error {
+		t.Errorf("position 0 has the key %q", key)
+		return nil
+	}), records.ErrIncomplete)
+}
