@@ -2,6 +2,7 @@ package contract
 
 import (
 	"errors"
+	"slices"
 
 	"pinegate.example/cordon/internal/wire"
 )
@@ -20,6 +21,11 @@ func DecodePurge(deletion *wire.Delete) *wire.Purge {
 		return nil
 	}
 	return &purge
+}
+
+// HasOnlyPurges reports whether t has operations, and each is a purge.
+func (t *Transaction) HasOnlyPurges() bool {
+	return t.HasPurge && !slices.ContainsFunc(t.operations, func(o *wire.Operation) bool { return DecodePurge(o.GetDelete()) == nil })
 }
 
 // errWriteAfterPurge keeps every purge visible in the feed, which shows only a key's last value in a transaction.

@@ -33,8 +33,8 @@ func (p *Plan) HasLostPurges() bool {
 // describeLostPurges returns indented lines about the purges that the plan may abandon.
 func (p *Plan) describeLostPurges() string {
 	if !p.HasLostPurges() {
-		if p.NeedsRestart && !p.Tip.IsClosed() && len(p.Tip.VersionRetention.GetPurgingCompanies()) > 0 {
-			return "  Repeat any later purge: its records are readable again.\n"
+		if p.NeedsRestart && p.mayHaveLaterPurges() {
+			return "  Repeat any later purge: its records are readable again.\n" + p.describeClosedPurges()
 		}
 		return ""
 	}
@@ -50,5 +50,20 @@ func (p *Plan) describeLostPurges() string {
 		}
 	}
 	slices.Sort(lines)
-	return "  Repeat the lost purges. The lost machines may have had others, and the surviving executors know those of these keys:\n" + strings.Join(slices.Compact(lines), "")
+	return "  Repeat the lost purges. The lost machines may have had others, and the surviving executors know those of these keys:\n" + strings.Join(slices.Compact(lines), "") +
+		p.describeClosedPurges()
+}
+
+// mayHaveLaterPurges includes the purgers that the company has approved since the tip.
+func (p *Plan) mayHaveLaterPurges() bool {
+	hasPurgers := len(p.Tip.VersionRetention.GetPurgingCompanies())+len(p.Collection.FindApprovedRetention().GetPurgingCompanies()) > 0
+	return hasPurgers && (!p.Tip.IsClosed() || p.Collection.GetApprovedFormat().GetRules().RetainsAfterClosure)
+}
+
+// describeClosedPurges returns an indented line if the collection is closed after the plan.
+func (p *Plan) describeClosedPurges() string {
+	if p.Tip.HasOneSeat() && !p.Tip.IsClosed() {
+		return ""
+	}
+	return "  A closed collection accepts a purge only in format 4, and if \"cordon collection retain --purgers\" names your company. Neither needs a partner.\n"
 }

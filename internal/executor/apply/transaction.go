@@ -155,6 +155,9 @@ func (r *Run) refuseBeforeExecution(t *plan.Transaction, reason wire.Reason, mes
 // A closed copy applies a verdict on one signer's attestation, which must therefore be its owner's.
 func (r *Run) canWriteAfterClosure(t *plan.Transaction) bool {
 	isOwn := ledger.CompanyID(t.Opened.Submission.Envelope.Company) == r.state.cluster.Company
+	if t.Body.HasOnlyPurges() {
+		return isOwn && r.environment.Rules.RetainsAfterClosure
+	}
 	return r.environment.RejectsMessages && t.Body.CanSettleMessages(&r.environment) && (isOwn || !r.environment.Rules.SettlesAfterClosure)
 }
 

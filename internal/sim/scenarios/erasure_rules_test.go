@@ -27,13 +27,22 @@ func newTopologyInFormat(format ledger.Format, shardCount int, collections ...st
 
 // allowPurges gives collection a version retention of 8 s, and returns a client of company 1 that may purge.
 func (s *scenario) allowPurges(collection *ledger.Collection) *rawClient {
-	for _, company := range collection.ListMembers() {
+	s.approvePurges(collection, collection.ListMembers()...)
+	s.runUntil("the retention", func() bool { return s.getTip(collection).VersionRetention != nil })
+	return s.newPurger()
+}
+
+func (s *scenario) approvePurges(collection *ledger.Collection, companies ...ledger.CompanyID) {
+	for _, company := range companies {
 		o := s.GetOperator(company)
 		o.ApproveChanges(ledger.NewRetentionChange(collection.ID, &wire.VersionRetention{Revision: 1, Seconds: 8, PurgingCompanies: []uint32{1}}))
 		o.UpdateNodes(func(n *sim.Node) bool { return n.ID.Role() == ledger.RoleOrderer })
 		s.runUntil("the updates", o.IsIdle)
 	}
-	s.runUntil("the retention", func() bool { return s.getTip(collection).VersionRetention != nil })
+}
+
+// newPurger returns a client of company 1.
+func (s *scenario) newPurger() *rawClient {
 	c, member := s.newRawClient(1, 0), s.Consortium.GetMember(1)
 	env := provision.Environment{Random: rand.NewChaCha8([32]byte{}), Now: s.Network.Now(), Suite: member.Directory.Suite}
 	spec := provision.ClientSpec{Name: "purger", Roles: []string{"purger"}}
@@ -261,4 +270,35 @@ func TestOrderersOfRemovedMemberDeleteBlocks(t *testing.T) {
 		c.sendDraft(collection, c.newDraft("advance", newRead(0, bytes.Repeat([]byte("p"), ledger.MaxKeyBytes))))
 		s.runFor(50 * time.Millisecond)
 	}
+}
+
+// A restore can undo a purge in a copy that it closes. This one had no purger before its closure.
+func TestClosedCollectionAcceptsItsOwnersPurgeFromFormat4(t *testing.T) {
+	t.Parallel()
+	ledgertest.RunFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) {
+		t.Parallel()
+		s := newScenario(t, 0, newTopologyInFormat(format, 1, "a+b"))
+		collection, key := s.FindCollection("a+b"), []byte("patient")
+		s.startNodes()
+		c := s.newPurger()
+		c.applyOperations(collection, "put", newPutOf(key, erasedValue))
+		s.ChangeMembership(collection, newClosure(1))
+		s.awaitMembershipChange(collection, newClosure(1))
+		requireRefusal := func(name string, reason wire.Reason, operations ...*wire.Operation) {
+			c.awaitOutcome(c.sendDraft(collection, c.newDraft(name, operations...)), 0, wire.Verdict_VERDICT_REFUSED, reason)
+		}
+		if format == ledger.Format3 {
+			requireRefusal("in format 3", wire.Reason_REASON_COLLECTION_CLOSED, contract.NewPurge(key))
+			s.GetOperator(1).ApproveFormat()
+			s.runUntil("the format", func() bool {
+				return s.GetOperator(1).IsIdle() && s.getStatus(firstCluster.Executor(0), collection).Format == ledger.Format4
+			})
+		}
+		requireRefusal("without an approval", wire.Reason_REASON_PURGE_NOT_APPROVED, contract.NewPurge(key))
+		s.approvePurges(collection, 1)
+		s.runUntil("the retention", func() bool { return s.getStatus(firstCluster.Orderer(0), collection).PendingChangeCount == 0 })
+		requireRefusal("with a write", wire.Reason_REASON_COLLECTION_CLOSED, contract.NewPurge(key), newPutOf([]byte("other"), nil))
+		position := c.applyOperations(collection, "purge", contract.NewPurge(key))
+		s.runUntilErased(firstCluster.Executor(0), collection, position, func() { s.runFor(2 * time.Second) })
+	})
 }
