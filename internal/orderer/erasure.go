@@ -19,10 +19,12 @@ type erasureProgress struct {
 	sweptPosition, previousSweptPosition uint64
 	// No segment has a body through segmentsErasedPosition, and no file at all through erasedPosition.
 	segmentsErasedPosition, erasedPosition uint64
-	isRewriting                            bool
+	// rewritePosition is the first markedPosition after which every block allows purges, or zero.
+	rewritePosition uint64
+	isRewriting     bool
 }
 
-// keyDatabaseRewritten is empty. It is present once no file of the database holds a block of format 1 that the log has pruned.
+// keyDatabaseRewritten is empty. It is present once no file of the database holds a body from before the log allowed purges.
 const keyDatabaseRewritten = 'n'
 
 const rewritePollPeriod = time.Second
@@ -37,18 +39,18 @@ func (l *collectionLog) resumeErasure() {
 	}
 }
 
-// publishErasure reports what the sweeps have erased. Version 0.1.0 stored whole blocks in the database, whose files
-// keep deleted entries. Every purge follows those blocks, so the database is rewritten once, after the last is pruned.
+// publishErasure reports what the sweeps have erased. Until a log allows purges, the database gets copies of small bodies, and version 0.1.0
+// stored whole blocks there. Its files keep deleted entries. Every purge follows those blocks, so the database is rewritten once, after the last is erased.
 func (l *collectionLog) publishErasure() {
 	e, key := &l.erasure, l.store.buildKey(keyDatabaseRewritten)
 	if e.isRewriting || e.segmentsErasedPosition == e.erasedPosition {
 		return
 	}
-	if _, isRewritten, _ := l.disk.GetRecord(key, 0); isRewritten || l.collection.Format != ledger.Format1 {
+	if _, isRewritten, _ := l.disk.GetRecord(key, 0); isRewritten {
 		e.erasedPosition = e.segmentsErasedPosition
 		return
 	}
-	if first := l.readHeaderFields(l.store.firstHeight); ledger.DecodeFormat(first.GetFormatVersion()) == ledger.Format1 {
+	if e.rewritePosition == 0 || e.segmentsErasedPosition < e.rewritePosition {
 		return
 	}
 	e.isRewriting = true
@@ -61,7 +63,7 @@ func (l *collectionLog) publishErasure() {
 				timer.Reset(rewritePollPeriod)
 			case err != nil:
 				e.isRewriting = false
-				l.env.Logger().Error("cannot erase the blocks of v0.1.0; the next sweep tries again", "collection", l.collection.Name, "cause", err)
+				l.env.Logger().Error("cannot erase the copies of bodies in the database; the next sweep tries again", "collection", l.collection.Name, "cause", err)
 			default:
 				e.isRewriting = false
 				l.disk.SetRecord(key, 0, nil)
@@ -106,4 +108,15 @@ func (l *collectionLog) noteSweep(closedCount, segmentCount int) {
 		e.sweptPosition = e.markedPosition
 	}
 	e.markedPosition, e.markedSegmentCount, e.unsweptCount = e.prunedPosition, segmentCount, 0
+	if e.rewritePosition == 0 && l.allowsPurges() && l.allowedPurgesAt(l.store.firstHeight) {
+		e.rewritePosition = e.markedPosition
+	}
+}
+
+// allowedPurgesAt is false for a block that cannot be read.
+func (l *collectionLog) allowedPurgesAt(height uint64) bool {
+	var extension wire.HeaderExtension
+	header := l.readHeaderFields(height)
+	return header != nil && ledger.DecodeFormat(header.FormatVersion).GetRules().HasVersionRetention &&
+		extension.UnmarshalVT(header.ProtoReflect().GetUnknown()) == nil && len(extension.VersionRetention.GetPurgingCompanies()) > 0
 }

@@ -6,4 +6,4 @@
 - **Fix:** A collection that began in format 1 reports no erasure until its last such block is pruned and the database is rewritten, with every blob file.
   Each purge follows those blocks, so one rewrite suffices.
 - **Cost:** One compaction of the whole database for each such collection with purges, in the background. It waits for as much free space as the database has.
-- **Test:** `TestRewriteLeavesNoDeletedEntryInAnyFile` covers the rewrite. The orderer's use of it was checked only with the original script, which needs v0.1.0.
+- **Test:** `TestRewriteLeavesNoDeletedEntryInAnyFile` covers the rewrite. `TestNoNodeReportsAnErasureWhileItHasTheValue` covers the orderer's use of it, which [now applies to every collection](database-keeps-body-copies.md).

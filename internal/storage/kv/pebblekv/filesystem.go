@@ -20,6 +20,7 @@ type failStopFS struct {
 	reporter  *reporter
 	prefixes  *syncedPrefixes
 	tail      *logTail
+	rewriter  *rewriter
 }
 
 func (f failStopFS) isInStore(path string) bool { return filepath.Dir(path) == f.directory }
@@ -34,7 +35,12 @@ func (f failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	return f.wrapNewFile(name, file, err)
 }
 
+// ReuseForWrite gives Pebble a new file during a rewrite, since a recycled write-ahead log keeps its earlier entries.
 func (f failStopFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if f.rewriter.isRunning.Load() {
+		f.reporter.stopOnError(f.Remove(oldName))
+		return f.Create(newName, category)
+	}
 	f.prepareRemoval(oldName)
 	file, err := f.FS.ReuseForWrite(oldName, newName, category)
 	return f.wrapNewFile(newName, file, err)

@@ -117,7 +117,7 @@ func createDirectory(fileSystem vfs.FS, directory string) error {
 
 func (s *Store) openDatabase(directory string, options Options) (err error) {
 	s.reporter = &reporter{logger: cmp.Or(options.Logger, slog.Default()), onFatal: options.OnFatal}
-	fileSystem := failStopFS{FS: s.fileSystem, directory: directory, reporter: s.reporter, prefixes: s.prefixes, tail: &s.tail}
+	fileSystem := failStopFS{FS: s.fileSystem, directory: directory, reporter: s.reporter, prefixes: s.prefixes, tail: &s.tail, rewriter: &s.rewriter}
 	pebbleOptions := options.buildPebbleOptions()
 	pebbleOptions.FS, pebbleOptions.Lock, pebbleOptions.Logger = fileSystem, s.lock, s.reporter
 	pebbleOptions.EventListener = s.reporter.buildEventListener()

@@ -1,6 +1,7 @@
 package pebblekv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,9 @@ import (
 var rewriteBounds = [2][]byte{{0x00}, {0xff, 0xff, 0xff}}
 
 const obsoleteFilePollPeriod, maxRewriteAttempts = 20 * time.Millisecond, 4
+
+// maxLogFlushCount is well above the 5 logs that Pebble keeps for reuse, since it deletes others in the background.
+const maxLogFlushCount = 100
 
 // ErrRewriteNeedsSpace is the error of a rewrite for which the disk is too full. The store is unchanged.
 var ErrRewriteNeedsSpace = errors.New("the disk has too little free space for a copy of the database")
@@ -68,11 +72,11 @@ func (s *Store) rewriteFiles(ctx context.Context) error {
 	}
 	s.rewriter.isRunning.Store(true)
 	defer s.rewriter.isRunning.Store(false)
-	if err := s.database.Flush(); err != nil {
-		return convertError(err)
+	if err := s.replaceWriteAheadLogs(ctx); err != nil {
+		return err
 	}
 	// An automatic compaction may separate the two keys, so that a table remains.
-	oldNames, err := s.listDataFiles()
+	oldNames, err := s.listFiles(".sst", ".blob")
 	for attempt := 0; err == nil && len(oldNames) > 0; attempt++ {
 		if attempt == maxRewriteAttempts {
 			return fmt.Errorf("%s remains after %d compactions", oldNames[0], attempt)
@@ -80,17 +84,39 @@ func (s *Store) rewriteFiles(ctx context.Context) error {
 		if err := s.compactAll(ctx); err != nil {
 			return err
 		}
-		var names []string
-		names, err = s.listDataFiles()
-		oldNames = slices.DeleteFunc(oldNames, func(name string) bool { return !slices.Contains(names, name) })
+		oldNames, err = s.listRemainingFiles(oldNames)
 	}
 	return errors.Join(err, syncPath(s.fileSystem, s.directory))
 }
 
-// listDataFiles returns the names of the tables and the blob files.
-func (s *Store) listDataFiles() ([]string, error) {
+// replaceWriteAheadLogs flushes until every present log is deleted. Each flush takes the oldest one that Pebble keeps for reuse.
+func (s *Store) replaceWriteAheadLogs(ctx context.Context) error {
+	// This waits for any reuse that began before the rewrite, and renames a log.
+	if err := s.database.Flush(); err != nil {
+		return convertError(err)
+	}
+	oldNames, err := s.listFiles(".log")
+	for flushCount := 0; err == nil && len(oldNames) > 0; flushCount++ {
+		if flushCount == maxLogFlushCount {
+			return fmt.Errorf("%s remains after %d flushes", oldNames[0], flushCount)
+		}
+		if err := cmp.Or(ctx.Err(), convertError(s.database.Flush())); err != nil {
+			return err
+		}
+		time.Sleep(obsoleteFilePollPeriod)
+		oldNames, err = s.listRemainingFiles(oldNames)
+	}
+	return err
+}
+
+func (s *Store) listFiles(extensions ...string) ([]string, error) {
 	names, err := s.fileSystem.List(s.directory)
-	return slices.DeleteFunc(names, func(name string) bool { return filepath.Ext(name) != ".sst" && filepath.Ext(name) != ".blob" }), err
+	return slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(extensions, filepath.Ext(name)) }), err
+}
+
+func (s *Store) listRemainingFiles(oldNames []string) ([]string, error) {
+	names, err := s.fileSystem.List(s.directory)
+	return slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(oldNames, name) }), err
 }
 
 // compactAll returns once the replaced files are deleted.

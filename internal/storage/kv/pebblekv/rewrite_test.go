@@ -15,6 +15,15 @@ import (
 
 func TestRewriteLeavesNoDeletedEntryInAnyFile(t *testing.T) {
 	secret := []byte("diagnosis-of-the-patient")
+	deleteAndRewrite := func(store *Store) error {
+		var batch kv.Batch
+		batch.DeleteRange([]byte("b"), []byte("c"))
+		err := store.Apply(&batch)
+		for isFinished, hasEnded := store.StartRewrite(), false; err == nil && !hasEnded; time.Sleep(time.Millisecond) {
+			hasEnded, err = isFinished()
+		}
+		return err
+	}
 	for name, test := range map[string]struct {
 		options     Options
 		eraseSecret func(*Store) error
@@ -22,14 +31,14 @@ func TestRewriteLeavesNoDeletedEntryInAnyFile(t *testing.T) {
 		"excised from a table": {RecordOptions(), func(store *Store) error {
 			return errors.Join(store.Excise([]byte("b"), []byte("c")), store.RewriteExcisedTables(t.Context()))
 		}},
-		"deleted from a blob file": {LogOptions(), func(store *Store) error {
-			var batch kv.Batch
-			batch.DeleteRange([]byte("b"), []byte("c"))
-			err := store.Apply(&batch)
-			for isFinished, hasEnded := store.StartRewrite(), false; err == nil && !hasEnded; time.Sleep(time.Millisecond) {
-				hasEnded, err = isFinished()
+		"deleted from a blob file": {LogOptions(), deleteAndRewrite},
+		"deleted from recycled write-ahead logs": {LogOptions(), func(store *Store) (err error) {
+			for range 4 {
+				var batch kv.Batch
+				batch.Set([]byte("b"), 0, bytes.Repeat(secret, 400))
+				err = errors.Join(err, store.Apply(&batch), store.Sync(), store.database.Flush())
 			}
-			return err
+			return errors.Join(err, deleteAndRewrite(store))
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
