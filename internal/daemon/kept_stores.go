@@ -8,7 +8,9 @@ import (
 	"slices"
 	"strings"
 
+	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/storage/batchlog"
+	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
 	"pinegate.example/cordon/internal/storage/records"
@@ -86,6 +88,28 @@ func listKeptStores(directory string) (paths []string) {
 		}
 	}
 	return paths
+}
+
+// listEarlierStores returns the corrupt and the unconverted stores. The node creates none while its machine runs.
+func listEarlierStores(dataDirectory string) []string {
+	directory := resolveLinkTarget(dataDirectory)
+	paths := listKeptStores(directory)
+	for _, info := range listEntries(directory) {
+		if strings.HasPrefix(info.Name(), unconvertedPrefix) {
+			paths = append(paths, filepath.Join(directory, info.Name()))
+		}
+	}
+	return paths
+}
+
+// withholdErasures reports no erasure while one of earlierStores exists. Only the operator may delete that, since it can have the last copy of a block.
+func withholdErasures(status *node.Status, earlierStores []string) {
+	paths := slices.DeleteFunc(slices.Clone(earlierStores), durable.IsAbsent)
+	for index := range status.Collections {
+		if collection := &status.Collections[index]; collection.ErasedPosition > 0 && len(paths) > 0 {
+			collection.ErasedPosition, collection.KeptStores = 0, paths
+		}
+	}
 }
 
 // shrinkKeptStore acts if the free space is below twice the size of the corrupt store at path. It then deletes that store's

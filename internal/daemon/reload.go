@@ -76,6 +76,7 @@ func (d *daemon) runHost(ctx context.Context, store kv.Store, adminHandlers map[
 			next <- loaded
 		}()
 		var background errgroup.Group
+		earlierStores := listEarlierStores(d.config.DataDirectory)
 		err := host.Run(machineContext, d.config, d.directory, d.logger, func(env node.Env) (node.Machine, error) {
 			machine, err := d.buildMachine(env, store)
 			if err == nil && store != nil {
@@ -91,7 +92,10 @@ func (d *daemon) runHost(ctx context.Context, store kv.Store, adminHandlers map[
 			}
 			return machine, err
 		}, host.WithAdminHandlers(adminHandlers), host.WithOperatorHandlers(operatorHandlers), host.WithMissingReserveBytes(&d.missingReserveBytes),
-			host.WithBackupMarker(d.getBackupMarkerPath()), host.WithStatusCorrection(d.erasureLimit.applyLimit))
+			host.WithBackupMarker(d.getBackupMarkerPath()), host.WithStatusCorrection(func(status *node.Status) {
+				d.erasureLimit.applyLimit(status)
+				withholdErasures(status, earlierStores)
+			}))
 		stopMachine()
 		d.configuration = <-next
 		if restart, isRequested := errors.AsType[*node.RestartError](err); isRequested {

@@ -3,6 +3,8 @@ package daemon_test
 import (
 	"fmt"
 	"net"
+	"os"
+	"strings"
 	"testing"
 
 	"pinegate.example/cordon/internal/daemon"
@@ -66,4 +68,21 @@ func TestStalledBackupEndsAndAdmitsTheNext(t *testing.T) {
 	n.stallBackup()
 	transporttest.WaitUntil(t, "the copy is deleted", func() bool { return durable.IsAbsent(n.getPath("data/backup")) })
 	transporttest.WaitUntil(t, "a backup succeeds", func() bool { return n.updateBackup() == nil })
+}
+
+func TestErasureReportWaitsForDeletionOfEarlierStores(t *testing.T) {
+	for _, name := range []string{"data.corrupt-1", "data/unconverted-1"} {
+		n := provisionNode(t, maker.Orderer(0))
+		n.stopProcess(n.startProcess(noFault))
+		requireNoError(t, os.Mkdir(n.getPath(name), 0o700))
+		process := n.startProcess(risingErasure)
+		status := require.Value(host.FetchStatus(t.Context(), n.getPath("admin.sock"))).Collections[0]
+		if status.ErasedPosition != 0 || len(status.KeptStores) != 1 || !strings.HasSuffix(status.KeptStores[0], name) {
+			t.Errorf("the status is %+v, expected no erased position because of %s", status, name)
+		}
+		if requireNoError(t, os.Remove(n.getPath(name))); n.getErasedPosition() == 0 {
+			t.Errorf("no erasure is reported after the deletion of %s", name)
+		}
+		n.stopProcess(process)
+	}
 }

@@ -26,7 +26,8 @@ import (
 )
 
 const (
-	quarantineInfix = ".corrupt-"
+	quarantineInfix   = ".corrupt-"
+	unconvertedPrefix = "unconverted-"
 	// successorSuffix marks a complete store beside the data directory that it replaces.
 	successorSuffix = "." + successorName
 	// maxQuarantineCount keeps a failing disk from filling up with corrupt stores.
@@ -53,7 +54,7 @@ func (d *daemon) convertRecords(ctx context.Context) error {
 		return err
 	}
 	preserveStore := func() (string, error) {
-		path := filepath.Join(d.config.DataDirectory, "unconverted-"+formatTime(time.Now()))
+		path := filepath.Join(d.config.DataDirectory, unconvertedPrefix+formatTime(time.Now()))
 		if err := store.WriteBackup(path); err != nil {
 			return "", err
 		}

@@ -185,6 +185,9 @@ func (b *reportBuilder) addObservation(o observation, now time.Time) {
 		if last.NeedsFormatToErase {
 			b.addProblem(KindRetention, last.Name, "it is closed, and completes no purge until your company approves format 4; see docs/upgrade.md", name)
 		}
+		for _, path := range last.KeptStores {
+			b.addProblem(KindRetention, last.Name, "no erasure is reported while "+path+" exists; delete it once every node of the cluster is ready", name)
+		}
 		for _, blocker := range last.HoldBlockers {
 			b.addProblem(KindRetention, last.Name, "old versions are kept for "+blocker+", which is unreachable, or whose smaller collection waits for a member's update", name)
 		}

@@ -101,6 +101,8 @@ type CollectionStatus struct {
 	NeedsFormatToErase bool `json:"needs_format_to_erase,omitempty"`
 	// ErasedPosition is the one through which this node's store holds no block, and so nothing that a purge there has removed.
 	ErasedPosition uint64 `json:"erased_position,omitempty"`
+	// KeptStores are the paths of the earlier stores for which ErasedPosition is withheld.
+	KeptStores []string `json:"kept_stores,omitempty"`
 	// ClockSkewSeconds is how far the collection's timestamps are ahead of an orderer's clock, if that exceeds the limit.
 	ClockSkewSeconds int64 `json:"clock_skew_s,omitempty"`
 	// WaitingFor is empty unless the collection is blocked at this node.
