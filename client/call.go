@@ -232,7 +232,7 @@ func (c *call) needsResolver(result Result) bool {
 	if c.transaction.HasCall() && (mayConcernUpgrade(result) || errors.Is(result.Err, errContractsOutdated)) {
 		return true
 	}
-	return lacksClaim(result) || hasUnknownReason(result.Err, ReasonDependencyClosed) && !c.transaction.IsReadOnly()
+	return lacksClaim(result) || hasUnknownReason(result.Err, ReasonDependencyClosed, ReasonHistoryPruned) && !c.transaction.IsReadOnly()
 }
 
 // abandon ends the call as not sent or unknown. cause is nil only after a send.

@@ -44,6 +44,8 @@ type UnknownError struct {
 	IdempotencyKey string
 	// SentAt is when the transaction first left the client; RetryWindow starts then.
 	SentAt time.Time
+	// Execution is PrunedError.Execution for ReasonHistoryPruned. If it is set, only the receipt is missing, and the status is final.
+	Execution *Execution
 
 	// denial is why the client's own credentials do not permit the transaction, or empty.
 	denial      string
@@ -58,6 +60,9 @@ type UnknownError struct {
 }
 
 func (e *UnknownError) Error() string {
+	if e.Execution != nil {
+		return fmt.Sprintf("%s, but its receipt is deleted (%s)", e.Execution.describePruned(), e.Reason)
+	}
 	summary := "transaction outcome unknown"
 	if e.IsReadOnly() {
 		summary = "read not answered"

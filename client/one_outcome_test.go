@@ -130,6 +130,37 @@ func TestRetryOfPrunedOutcomeIsUnknown(t *testing.T) {
 	})
 }
 
+func TestRetryAfterShortRetentionLearnsItsStatus(t *testing.T) {
+	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
+		l.installPayer(1)
+		payments := []Transaction{newPaymentCall(findKeyOnShard("call", 0), ""), newPayment("add", 0), newPayment("refused", 2, RequireExists("absent"))}
+		var receipts []*Receipt
+		for _, payment := range payments {
+			receipts = append(receipts, l.submitPayment(l.openClient(), payment).Receipt)
+		}
+		l.pruneOutcomes("a")
+		// The second round follows the claims of the first, which rewrite outcomes, and an upgrade that moves the call.
+		for round := range 2 {
+			l.installPayer(1 + round)
+			for index, payment := range payments {
+				c, first := l.openClient(), receipts[index]
+				unknown, _ := errors.AsType[*UnknownError](l.submitPayment(c, payment).Err)
+				_, err := c.GetOutcome(t.Context(), "a", payment.IdempotencyKey)
+				pruned, _ := errors.AsType[*PrunedError](err)
+				if unknown == nil || pruned == nil {
+					t.Fatalf("the retry of %q has the error %v, and its lookup %v", payment.IdempotencyKey, unknown, err)
+				}
+				for _, actual := range []*Execution{unknown.Execution, pruned.Execution} {
+					if actual == nil || actual.Status != first.Status || actual.Reason != first.Reason || actual.ID.Position != first.ID.Position {
+						t.Errorf("%q has the execution %+v, expected %s %s at %v", payment.IdempotencyKey, actual, first.Status, first.Reason, first.ID)
+					}
+				}
+			}
+		}
+		l.requirePaymentCount(2)
+	})
+}
+
 func TestWriteIsNotSentOnlyIfItsKeyStaysUnused(t *testing.T) {
 	runInEachOwnershipState(t, func(t *testing.T, l *simulatedLedger) {
 		orderer, notSentCount := l.world.GetNode(ledger.ClusterID{Company: 1, Shard: 1}.Orderer(0)), 0

@@ -26,9 +26,15 @@ var (
 type PrunedError struct {
 	// EarliestPosition is the lowest one at which a query could read, or after which a feed could start.
 	EarliestPosition uint64
+	// Execution is set for an outcome of format 4, unless the profile may not read all that the transaction may have read.
+	// It has only Status, Reason and an ID without dependencies.
+	Execution *Execution
 }
 
 func (e *PrunedError) Error() string {
+	if e.Execution != nil {
+		return fmt.Sprintf("%s, but %v; the earliest position is %d", e.Execution.describePruned(), ErrHistoryPruned, e.EarliestPosition)
+	}
 	return fmt.Sprintf("%v; the earliest position is %d", ErrHistoryPruned, e.EarliestPosition)
 }
 

@@ -273,7 +273,7 @@ func (c *call) getBudgetShortageTime() time.Time {
 
 func (r *queryRun) parseAnswer(receipt *Receipt) (query.Answer, error) {
 	if receipt.Reason == ReasonHistoryPruned {
-		return query.Answer{}, &QueryError{Reason: receipt.Reason, Cause: &PrunedError{receipt.reply.Result.EarliestPosition}, isRefusal: true}
+		return query.Answer{}, &QueryError{Reason: receipt.Reason, Cause: r.buildPrunedError(receipt), isRefusal: true}
 	}
 	if receipt.Reason == ReasonPositionLost {
 		return query.Answer{}, &QueryError{Reason: receipt.Reason, Cause: ErrPositionLost, isRefusal: true}

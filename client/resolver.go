@@ -69,11 +69,15 @@ func (c *call) startResolver(first *Result, sentAt time.Time) {
 		if first != nil {
 			r.noteResult(c.transaction, *first)
 		}
+		if first != nil && hasUnknownReason(first.Err, ReasonHistoryPruned) {
+			r.finishCall(nil, r.addPrunedExecution(first.Err))
+			return
+		}
 		receipt, err := r.findReceipt()
 		if hasUnknownReason(err, ReasonDependencyClosed) {
 			receipt, err = r.findStoredOutcome(err)
 		}
-		r.finishCall(receipt, err)
+		r.finishCall(receipt, r.addPrunedExecution(err))
 	}()
 }
 

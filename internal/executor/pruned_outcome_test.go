@@ -28,7 +28,10 @@ func TestOutcomeBeforeTheEarliestPositionIsPrunedInEveryScope(t *testing.T) {
 		}},
 	}))))
 	identity := w.issueIdentity(0, provision.ClientSpec{Name: "client", Scopes: []provision.Scope{{Collection: "maker"}}})
-	if result := w.executeBlock(w.private, w.private.sealDraftAs(identity, lookup))[0]; result.Reason != wire.Reason_REASON_HISTORY_PRUNED {
-		t.Errorf("a lookup without the dependency has the reason %v, expected %v", result.Reason, wire.Reason_REASON_HISTORY_PRUNED)
+	if result := w.executeBlock(w.private, w.private.sealDraftAs(identity, lookup))[0]; result.Reason != wire.Reason_REASON_HISTORY_PRUNED || len(result.Values) > 0 {
+		t.Errorf("a lookup without the dependency has the result %v, expected %v without a status", result, wire.Reason_REASON_HISTORY_PRUNED)
+	}
+	if result := w.executeBlock(w.private, w.private.sealDraft(lookup))[0]; len(result.Values) != 1 {
+		t.Errorf("a lookup with the dependency has the result %v, expected a status", result)
 	}
 }

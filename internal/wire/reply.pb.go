@@ -542,7 +542,10 @@ type Outcome struct {
 	// transaction_digest may execute. It has a bit for the KeyClaim.home_shard of each attempt.
 	ClaimedShards uint64 `protobuf:"varint,10,opt,name=claimed_shards,json=claimedShards,proto3" json:"claimed_shards,omitempty"`
 	// Only in an outcome record, since format 3: the public key of the client whose copy executed.
-	ClientKey     []byte `protobuf:"bytes,11,opt,name=client_key,json=clientKey,proto3" json:"client_key,omitempty"`
+	ClientKey []byte `protobuf:"bytes,11,opt,name=client_key,json=clientKey,proto3" json:"client_key,omitempty"`
+	// Only in an outcome record, since format 4: the part of the result that holds no record, which a base keeps. Its size is
+	// fixed, so that the export for a new member can hide it. Package apply defines the bits.
+	StatusBits    uint32 `protobuf:"fixed32,12,opt,name=status_bits,json=statusBits,proto3" json:"status_bits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -652,6 +655,13 @@ func (x *Outcome) GetClientKey() []byte {
 		return x.ClientKey
 	}
 	return nil
+}
+
+func (x *Outcome) GetStatusBits() uint32 {
+	if x != nil {
+		return x.StatusBits
+	}
+	return 0
 }
 
 // ReplyBody is the plaintext of a reply: an Outcome without the transaction
@@ -1129,7 +1139,7 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x11earliest_position\x18\x14 \x01(\x04R\x10earliestPosition\";\n" +
 	"\tKeyHolder\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x16\n" +
-	"\x06shards\x18\x02 \x01(\x04R\x06shards\"\xc1\x03\n" +
+	"\x06shards\x18\x02 \x01(\x04R\x06shards\"\xe2\x03\n" +
 	"\aOutcome\x12-\n" +
 	"\x12transaction_digest\x18\x01 \x01(\fR\x11transactionDigest\x12)\n" +
 	"\x06result\x18\x02 \x01(\v2\x11.cordon.v1.ResultR\x06result\x12\x1a\n" +
@@ -1143,7 +1153,9 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x0eclaimed_shards\x18\n" +
 	" \x01(\x04R\rclaimedShards\x12\x1d\n" +
 	"\n" +
-	"client_key\x18\v \x01(\fR\tclientKeyJ\x04\b\x0f\x10\x10\"\xa7\x02\n" +
+	"client_key\x18\v \x01(\fR\tclientKey\x12\x1f\n" +
+	"\vstatus_bits\x18\f \x01(\aR\n" +
+	"statusBitsJ\x04\b\x0f\x10\x10\"\xa7\x02\n" +
 	"\tReplyBody\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x121\n" +

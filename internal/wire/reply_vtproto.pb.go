@@ -282,6 +282,12 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StatusBits != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.StatusBits))
+		i--
+		dAtA[i] = 0x65
+	}
 	if len(m.ClientKey) > 0 {
 		i -= len(m.ClientKey)
 		copy(dAtA[i:], m.ClientKey)
@@ -966,6 +972,9 @@ func (m *Outcome) SizeVT() (n int) {
 	l = len(m.ClientKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StatusBits != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2236,6 +2245,16 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				m.ClientKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StatusBits", wireType)
+			}
+			m.StatusBits = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StatusBits = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4674,6 +4693,16 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClientKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 12:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StatusBits", wireType)
+			}
+			m.StatusBits = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StatusBits = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

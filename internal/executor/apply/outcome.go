@@ -41,6 +41,9 @@ func (r *Run) encodeOutcome(t *plan.Transaction, result *wire.Result) []byte {
 			outcome.ReadCollections = append(outcome.ReadCollections, id)
 		}
 	}
+	if r.environment.Rules.KeepsPrunedStatus {
+		outcome.StatusBits = encodeStatus(result, len(outcome.ReadCollections) > 0)
+	}
 	if hasOnlyWrittenValues(result, t.Position) {
 		outcome.Result = nil
 		for _, value := range result.Values {

@@ -146,6 +146,7 @@ func removeResult(data []byte) ([]byte, error) {
 	if err := stored.UnmarshalVTUnsafe(encoded); err != nil || stored.IsFence {
 		return data, err
 	}
+	apply.HideStatus(&stored)
 	marker := records.EncodeReducedOutcome(expirySeconds, &stored)
 	// Every omitted field has at least two bytes.
 	if (len(data)-len(marker))%2 != 0 {

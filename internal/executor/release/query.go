@@ -101,6 +101,9 @@ func (b *Builder) answerQueries(header *ledger.Header, queries []*apply.Answer) 
 			a.Result = &wire.Result{Verdict: wire.Verdict_VERDICT_REFUSED, Reason: wire.Reason_REASON_UNAUTHORIZED}
 		case errors.Is(err, errOutcomePruned):
 			a.Result = query.BuildPrunedResult(source.EarliestPosition)
+			if storage.prunedOutcome != nil {
+				a.Result.Values = []*wire.Value{{Exists: true, Data: wire.Encode(storage.prunedOutcome)}}
+			}
 		case err != nil:
 			return fmt.Errorf("query at position %d: %w", a.Position, err)
 		}
@@ -121,6 +124,8 @@ type queryStorage struct {
 	blocks *records.BlockReader
 	// horizon is set by loadEarliestPosition.
 	horizon *wire.VersionHorizon
+	// prunedOutcome is what the signer may learn with errOutcomePruned, or nil.
+	prunedOutcome *wire.Outcome
 }
 
 var errOutcomePruned = errors.New("the outcome precedes the earliest position")
@@ -191,6 +196,7 @@ func (s *queryStorage) LoadOutcome(idempotencyKey []byte, position uint64) ([]by
 		return nil, err
 	}
 	if outcome.Position <= s.horizon.GetEarliest().GetPosition() {
+		s.prunedOutcome = apply.DescribePrunedOutcome(outcome, s.header, s.submission)
 		return nil, errOutcomePruned
 	}
 	positions, err := s.builder.loadDependencyPositions(outcome.Position, s.header)

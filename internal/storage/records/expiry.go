@@ -149,10 +149,10 @@ func PruneExpiring(key, data []byte) (pruned []byte, isKept bool) {
 	return EncodeReducedOutcome(expirySeconds, &outcome), true
 }
 
-// EncodeReducedOutcome returns the data of an outcome record with only what decides whether a later transaction executes.
+// EncodeReducedOutcome returns the data of an outcome record with only what decides whether a later transaction executes, and its status.
 func EncodeReducedOutcome(expirySeconds uint64, outcome *wire.Outcome) []byte {
 	return wire.AppendEncoded(AppendExpiry(nil, expirySeconds), &wire.Outcome{
 		TransactionDigest: outcome.TransactionDigest, UnboundDigest: outcome.UnboundDigest,
-		Position: outcome.Position, IsFence: outcome.IsFence, ClaimedShards: outcome.ClaimedShards,
+		Position: outcome.Position, IsFence: outcome.IsFence, ClaimedShards: outcome.ClaimedShards, StatusBits: outcome.StatusBits,
 	})
 }
