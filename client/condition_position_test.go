@@ -29,3 +29,20 @@ func TestUnreachedPositionIsNotSentBeforeFormat3(t *testing.T) {
 		t.Error("the client queried a position that it had observed")
 	}
 }
+
+// A condition holds exactly for the positions at which a read of its collection returns the current value.
+func TestPositionCountsInTheCollectionOfItsCondition(t *testing.T) {
+	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
+		c := l.openClient()
+		for _, key := range []string{"order", "other", "order", "other"} {
+			l.requireApplied(c, Transaction{Collection: "a", Operations: []Operation{Add(key, 1)}})
+		}
+		for position := range require.Value(c.GetPosition(t.Context(), "a")) + 1 {
+			isCurrent := string(require.Value(c.GetAt(t.Context(), Query{Collection: "a", At: &position}, "order")).Values[0].Data) == "2"
+			check := Transaction{Collection: "a", Operations: []Operation{RequireUnchangedSince("order", position)}}
+			if status := l.submitPayment(c, check).GetStatus(); (status == StatusApplied) != isCurrent {
+				t.Errorf("the condition with position %d is %s, and a read there is current: %t", position, status, isCurrent)
+			}
+		}
+	})
+}

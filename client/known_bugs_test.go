@@ -32,3 +32,24 @@ func TestKnownBugShortRetentionLeavesRetryWithoutReceipt(t *testing.T) {
 		require.ExpectFailure(t, l.submitPayment(l.openClient(), payment).Err, "history_pruned")
 	})
 }
+
+// A position is a number, so the condition of a caller that has confused two collections equals that of a correct one.
+func TestKnownBugPositionOfAnotherCollectionLosesUpdate(t *testing.T) {
+	runLedgerWith(t, ledger.CurrentFormat, []string{"a", "a+b"}, func(t *testing.T, l *simulatedLedger) {
+		c := l.openClient()
+		var foreignPosition uint64
+		for range 3 {
+			foreignPosition = l.requireApplied(c, Transaction{Collection: "a+b", Operations: []Operation{Put("order", nil)}}).ID.Position
+		}
+		l.requireApplied(c, Transaction{Collection: "a", Operations: []Operation{Put("order", []byte("unseen"))}})
+		for range foreignPosition {
+			l.requireApplied(c, newPayment("", 0))
+		}
+		var violation error
+		update := Transaction{Collection: "a", Operations: []Operation{RequireUnchangedSince("order", foreignPosition), Put("order", nil)}}
+		if l.submitPayment(c, update).GetStatus() == StatusApplied {
+			violation = fmt.Errorf("the update with position %d of the other collection has applied", foreignPosition)
+		}
+		require.ExpectFailure(t, violation, "has applied")
+	})
+}

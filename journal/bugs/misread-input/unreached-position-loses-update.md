@@ -12,6 +12,6 @@
   Executors cannot tell that from a false one. The query's receipt raises the client's minimum. `ObservePosition` would save the round trip,
   but one caller's false position would then stall a gateway's other callers.
 - **Elsewhere:** An approval ignored a future `ReviewedPosition`, or called it outdated. Queries, feeds and minimum positions already rejected one.
-- **Limit:** A position is a number. One from another collection passes if this collection has reached it too.
+- **Limit:** A position is a number. One from another collection [passes](foreign-position-passes-condition.md) if this collection has reached it too.
 - **Review:** An independent model-written review found that a revoked profile's retry ended as not sent instead of unknown. That is fixed.
 - **Tests:** `TestUnreachedPositionIsRefusedSinceFormat3` and `TestContracts/unreached_position`.
