@@ -95,7 +95,7 @@ func (c *Client) announceDepartures(ctx context.Context, target *collectionState
 
 func (c *Client) announceAnyDeparture(ctx context.Context, source installedEnd, peer *collectionState) {
 	destination, err := c.findEnd(ctx, peer, source.IsPeerOf)
-	if err != nil {
+	if err != nil || !peer.getFormat().GetRules().RefundsAfterDeparture {
 		return
 	}
 	if departure, _ := c.readDeparture(ctx, source, destination, source.GetAddress()); departure != nil {

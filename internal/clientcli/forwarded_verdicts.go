@@ -71,6 +71,9 @@ func parseVerdicts(content []byte) (verdicts []client.ForwardedVerdict, _ error)
 		}
 		verdicts = append(verdicts, verdict)
 	}
+	if len(verdicts) == 0 {
+		return nil, errors.New("the file has no verdict; export them as a signer, after its relay has delivered the messages")
+	}
 	return verdicts, nil
 }
 
