@@ -33,6 +33,19 @@ INSERT INTO cordon_event_keys SELECT collection, key, position FROM (SELECT coll
 	SELECT collection, key, position FROM cordon_records) AS versions
 	WHERE (collection, position) IN (SELECT collection, position FROM cordon_events) ON CONFLICT DO NOTHING`
 
+// withoutValueStatistics keeps PostgreSQL from sampling values into pg_stats, where no purge would reach them. Restating a column's
+// type deletes the samples that a mirror of v0.3.0 has. That is impossible while a view uses the column.
+const withoutValueStatistics = `;
+DO $$ DECLARE table_name TEXT; BEGIN
+	FOREACH table_name IN ARRAY ARRAY['cordon_records', 'cordon_history'] LOOP
+		EXECUTE format('ALTER TABLE %I ALTER value SET STATISTICS 0, ALTER binary_value SET STATISTICS 0', table_name);
+		BEGIN
+			EXECUTE format('ALTER TABLE %I ALTER value TYPE TEXT, ALTER binary_value TYPE BYTEA', table_name);
+		EXCEPTION WHEN feature_not_supported THEN NULL;
+		END;
+	END LOOP;
+END $$`
+
 // selectFromEachTable fails unless schema has been applied. The tables of v0.3.0 lack cordon_event_keys.
 const selectFromEachTable = "SELECT 1 FROM cordon_progress, cordon_records, cordon_history, cordon_transactions, cordon_events, cordon_event_keys LIMIT 0"
 
@@ -60,7 +73,8 @@ func OpenDatabase(ctx context.Context, location string) (d *Database, err error)
 	switch scheme, _, isURL := strings.Cut(location, "://"); {
 	case scheme == "postgres" && isURL, scheme == "postgresql" && isURL:
 		// Keys sort as in the ledger. The lock, which lasts for these statements, lets two mirrors start at once.
-		definitions = "SELECT pg_advisory_xact_lock(hashtext('cordon_progress'));" + strings.ReplaceAll(schema, "TEXT NOT NULL", `TEXT COLLATE "C" NOT NULL`)
+		definitions = "SELECT pg_advisory_xact_lock(hashtext('cordon_progress'));" + strings.ReplaceAll(schema, "TEXT NOT NULL", `TEXT COLLATE "C" NOT NULL`) +
+			withoutValueStatistics
 		err = d.openPostgreSQL(ctx, location)
 	case isURL:
 		err = fmt.Errorf("the scheme %.16q is unknown, expected a postgres:// URL or the path of an SQLite file", scheme)

@@ -42,6 +42,26 @@ func TestMirrorInUnusualEnvironments(t *testing.T) {
 		location := startServer(t, "CREATE ROLE limited LOGIN CONNECTION LIMIT 1", "CREATE DATABASE reports OWNER limited")
 		s.startMirror(t, strings.Replace(location, "mirror@", "limited@", 1), "--until", position).WaitForSuccess()
 	})
+	// Every reader of a table can read its statistics, which no purge changes.
+	t.Run("statistics hold no value", func(t *testing.T) {
+		location, database := startDatabase(t, "pgx")
+		requireNoSamples := func() {
+			t.Helper()
+			var rowCount int
+			require.NoError(t, database.QueryRow("SELECT count(*) FROM pg_stats WHERE tablename LIKE 'cordon%' AND attname LIKE '%value'").Scan(&rowCount))
+			if rowCount > 0 {
+				t.Errorf("%d columns of values have statistics", rowCount)
+			}
+		}
+		s.startMirror(t, location, "--until", position).WaitForSuccess()
+		require.Value(database.Exec("ANALYZE"))
+		requireNoSamples()
+		// These are the tables of v0.3.0.
+		require.Value(database.Exec("DROP TABLE cordon_event_keys; ALTER TABLE cordon_records ALTER value SET STATISTICS -1; ANALYZE cordon_records; " +
+			"CREATE VIEW report AS SELECT value FROM cordon_history"))
+		s.startMirror(t, location, "--until", position).WaitForSuccess()
+		requireNoSamples()
+	})
 	t.Run("reset in progress", func(t *testing.T) {
 		location, database := startDatabase(t, "sqlite")
 		s.startMirror(t, location, "--until", position).WaitForSuccess()
