@@ -82,22 +82,27 @@ func (m *machine) appendQuoted(text string) {
 	if m.chargeSteps(len(text) / 4); !utf8.ValidString(text) {
 		failf("string is not valid UTF-8")
 	}
-	m.appendString(`"`)
+	WriteQuoted(text, m.appendString)
+}
+
+// WriteQuoted passes the parts of the JSON string for text to write.
+func WriteQuoted(text string, write func(part string)) {
+	write(`"`)
 	start := 0
 	for index := range len(text) {
 		character := text[index]
 		if character >= ' ' && character != '"' && character != '\\' {
 			continue
 		}
-		m.appendString(text[start:index])
+		write(text[start:index])
 		if start = index + 1; character >= ' ' {
-			m.appendString(string([]byte{'\\', character}))
+			write(string([]byte{'\\', character}))
 		} else {
-			m.appendString(string([]byte{'\\', 'u', '0', '0', hexDigits[character>>4], hexDigits[character&15]}))
+			write(string([]byte{'\\', 'u', '0', '0', hexDigits[character>>4], hexDigits[character&15]}))
 		}
 	}
-	m.appendString(text[start:])
-	m.appendString(`"`)
+	write(text[start:])
+	write(`"`)
 }
 
 // decodeJSON leaves validation to encoding/json, and charges for each value as it builds it.

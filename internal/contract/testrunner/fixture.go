@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	starlarkjson "go.starlark.net/lib/json"
 	"go.starlark.net/starlark"
@@ -68,6 +69,12 @@ func encodeJSON(thread *starlark.Thread, value starlark.Value, depth int) (strin
 		return encoded
 	}
 	switch v := value.(type) {
+	case starlark.String:
+		if !utf8.ValidString(string(v)) {
+			return "", errors.New("string is not valid UTF-8")
+		}
+		script.WriteQuoted(string(v), func(part string) { parts = append(parts, part) })
+		return strings.Join(parts, ""), nil
 	case *starlark.Dict:
 		for key, element := range v.Entries() {
 			if _, isString := key.(starlark.String); !isString {

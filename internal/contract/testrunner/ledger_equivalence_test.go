@@ -36,6 +36,9 @@ def test_own_name(t):
     t.call("copy", collection = "all")
     t.call("copy", collection = "other")
     t.assert_equal([t.get("copy"), t.get("copy", collection = "all")], ["second", "second"])
+def test_strings(t):
+    t.put_json("text", "é<\x7f\n")
+    t.assert_equal(t.get("text"), '"é<\x7f\\u000a"')
 def test_alternating_names(t):
     t.put("source", "first")
     t.call("copy", collection = "all")
