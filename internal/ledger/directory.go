@@ -53,6 +53,14 @@ func FindCertificateGeneration(entries []*wire.CertificateGeneration, node NodeI
 	return 0
 }
 
+// ListOwnGenerations returns the certificate generations in manifest that concern its own company. Version 0.3.0 also stored a partner's other entries.
+func ListOwnGenerations(manifest *wire.Company) []*wire.CertificateGeneration {
+	return slices.DeleteFunc(slices.Clone(manifest.CertificateGenerations), func(entry *wire.CertificateGeneration) bool {
+		node := NodeID(entry.GetNode())
+		return entry == nil || node != OperatorCertificateID && node.Cluster().Company != CompanyID(manifest.Id)
+	})
+}
+
 // GetGeneration returns the number of orderers that the company has replaced.
 func (c *Company) GetGeneration() uint32 { return uint32(len(c.retiredKeys)) }
 

@@ -151,7 +151,7 @@ func loadCertificateGenerations(directory string) (generations []*wire.Certifica
 		return nil, nil
 	}
 	for _, company := range content.GetCompanies() {
-		generations = append(generations, company.CertificateGenerations...)
+		generations = append(generations, ledger.ListOwnGenerations(company)...)
 	}
 	return generations, err
 }

@@ -34,6 +34,9 @@ func writeJSON(path string, value any, mode fs.FileMode) error {
 	if err != nil {
 		return err
 	}
+	if len(content) >= maxFileBytes {
+		return fmt.Errorf("%s would have %d bytes, and cannot be read above %d; it is unchanged", path, len(content), maxFileBytes)
+	}
 	if err := durable.ReplaceFile(path, append(content, '\n'), mode); err != nil {
 		return err
 	}

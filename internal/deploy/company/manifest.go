@@ -21,6 +21,9 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
+// maxManifestBytes leaves room for the largest topology, and for thousands of replaced orderers.
+const maxManifestBytes = 2 << 20
+
 var errUnpublishedInventory = errors.New("the inventory's orderer addresses are not those of the manifest; publish a new one with \"cordon company manifest\"")
 
 // Manifest is all that a company publishes. It names no collection.
@@ -212,7 +215,7 @@ func (d *Directory) keepKnownKeys(manifest Manifest) *wire.Company {
 	kept := proto.CloneOf(known.Company)
 	for _, entry := range manifest.Company.CertificateGenerations {
 		if entry.GetGeneration() > ledger.FindCertificateGeneration(kept.CertificateGenerations, ledger.NodeID(entry.GetNode())) {
-			isSameNode := func(held *wire.CertificateGeneration) bool { return held.Node == entry.Node }
+			isSameNode := func(held *wire.CertificateGeneration) bool { return held.GetNode() == entry.GetNode() }
 			kept.CertificateGenerations = append(slices.DeleteFunc(kept.CertificateGenerations, isSameNode), entry)
 		}
 	}
@@ -234,6 +237,9 @@ func (d *Directory) checkPeer(manifest Manifest) error {
 	case len(manifest.Company.Clusters) != d.company.Parameters.ShardCount || slices.Contains(manifest.Company.Clusters, nil):
 		return fmt.Errorf("%q does not have the keys of %d clusters", name, d.company.Parameters.ShardCount)
 	}
+	if err := manifest.checkBounds(d.company.Parameters); err != nil {
+		return fmt.Errorf("the manifest of %q %w", name, err)
+	}
 	if known, isKnown := d.state.Peers[name]; isKnown && known.computeFingerprint() == manifest.computeFingerprint() {
 		if manifest.IssuedAtNs < known.IssuedAtNs {
 			return fmt.Errorf("a newer manifest of %q was already added", name)
@@ -243,6 +249,27 @@ func (d *Directory) checkPeer(manifest Manifest) error {
 	}
 	_, err := ledger.NewDirectory(&wire.Directory{Parameters: manifest.Parameters, Companies: []*wire.Company{manifest.Company}}, d.env.Suite)
 	return err
+}
+
+// checkBounds keeps a partner from filling the company directory, and from making statements about other companies' nodes.
+func (m Manifest) checkBounds(parameters ledger.Parameters) error {
+	if content, _ := json.MarshalIndent(m, "", "  "); len(content) > maxManifestBytes { // Every field is encodable.
+		return fmt.Errorf("has %d bytes, which exceeds %d", len(content), maxManifestBytes)
+	}
+	isUnused := map[ledger.NodeID]bool{ledger.OperatorCertificateID: true}
+	for _, node := range parameters.ListCompanyNodes(ledger.CompanyID(m.Company.Id)) {
+		isUnused[node] = true
+	}
+	for index, entry := range m.Company.CertificateGenerations {
+		if entry == nil || !isUnused[ledger.NodeID(entry.Node)] {
+			return fmt.Errorf("has a certificate generation at index %d that is null, repeats a node, or names none of its own", index)
+		}
+		delete(isUnused, ledger.NodeID(entry.Node))
+	}
+	if slices.Contains(m.Company.RetiredKeys, nil) || slices.Contains(m.Orderers, nil) {
+		return errors.New("has a null among its retired keys or its orderers")
+	}
+	return nil
 }
 
 func (d *Directory) listPeerNames() []string { return slices.Sorted(maps.Keys(d.state.Peers)) }

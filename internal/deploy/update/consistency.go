@@ -150,7 +150,7 @@ func CheckCompaniesKept(earlier, later []*wire.Company) error {
 		if !extendsOrdererKeys(held, updated) {
 			return fmt.Errorf("it lacks the replacement of an orderer of %q", held.Name)
 		}
-		for _, entry := range held.CertificateGenerations {
+		for _, entry := range ledger.ListOwnGenerations(held) {
 			if node := ledger.NodeID(entry.Node); ledger.FindCertificateGeneration(updated.CertificateGenerations, node) < entry.Generation {
 				if node == ledger.OperatorCertificateID {
 					return fmt.Errorf("it lacks a revocation of the operator certificates of %q", held.Name)
@@ -176,7 +176,7 @@ func extendsOrdererKeys(held, updated *wire.Company) bool {
 	}
 	for shard, cluster := range held.Clusters {
 		for index, key := range cluster.OrdererKeys {
-			isRetired := slices.ContainsFunc(updated.RetiredKeys, func(retired *wire.RetiredKey) bool { return bytes.Equal(retired.Key, key) })
+			isRetired := slices.ContainsFunc(updated.RetiredKeys, func(retired *wire.RetiredKey) bool { return bytes.Equal(retired.GetKey(), key) })
 			if !isRetired && !bytes.Equal(updated.Clusters[shard].OrdererKeys[index], key) {
 				return false
 			}
