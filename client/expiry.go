@@ -27,16 +27,22 @@ func (c clockReading) estimateTime(now time.Time) time.Time {
 }
 
 // observeClocks selects the (f+1)th earliest clock. It is no earlier than an honest one, and among 2f+1 reports no later either.
+// If 2f+1 recent reports have too few clocks, the others are from v0.3.0, and nothing could correct an earlier reading.
 func (t *route) observeClocks(reports []keyReport) {
-	now, readings := time.Now(), make([]clockReading, 0, len(reports))
+	now, readings, recentCount := time.Now(), make([]clockReading, 0, len(reports)), 0
 	for _, report := range reports {
-		if report.clock.timeNs != 0 && !isOlderThan(report.askedAt, maxClockReportAge, now) {
+		if report.askedAt.IsZero() || isOlderThan(report.askedAt, maxClockReportAge, now) {
+			continue
+		}
+		if recentCount++; report.clock.timeNs != 0 {
 			readings = append(readings, report.clock)
 		}
 	}
 	if len(readings) > t.cluster.faultBound {
 		slices.SortFunc(readings, func(a, b clockReading) int { return a.estimateTime(now).Compare(b.estimateTime(now)) })
 		t.ordererClock.Store(&readings[t.cluster.faultBound])
+	} else if recentCount > 2*t.cluster.faultBound {
+		t.ordererClock.Store(nil)
 	}
 }
 

@@ -80,3 +80,22 @@ func TestMemberWithSlowClocksSubmitsToIdleCollection(t *testing.T) {
 		l.requireApplied(c, newPayment("", 0))
 	})
 }
+
+// Orderers of v0.3.0 report no time, so nothing would correct the earlier reading after a step of the clocks.
+func TestClockReadingEndsOnceTooFewOrderersReportTheirTime(t *testing.T) {
+	now, current := time.Now(), &route{cluster: &cluster{faultBound: 1}}
+	slow, withoutTime, silent := keyReport{askedAt: now, clock: clockReading{now.Add(-time.Hour).UnixNano(), now}}, keyReport{askedAt: now}, keyReport{}
+	for _, test := range []struct {
+		reports  []keyReport
+		expected time.Duration
+	}{
+		{[]keyReport{slow, slow, withoutTime, withoutTime}, maxExpiryLead - time.Hour},
+		{[]keyReport{slow, silent, withoutTime, silent}, maxExpiryLead - time.Hour},
+		{[]keyReport{slow, silent, withoutTime, withoutTime}, submissionLifetime},
+	} {
+		current.observeClocks(test.reports)
+		if lifetime := current.chooseExpiry(now).Sub(now); lifetime != test.expected {
+			t.Errorf("after the reports %v, the lifetime is %v, expected %v", test.reports, lifetime, test.expected)
+		}
+	}
+}

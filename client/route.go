@@ -33,7 +33,7 @@ type route struct {
 	inbox   inbox
 	// queryShortageAt is when a reply last said that its block had no work left for a query.
 	queryShortageAt atomic.Pointer[time.Time]
-	// ordererClock is nil until enough orderers have reported their clocks.
+	// ordererClock is nil unless enough orderers report their clocks.
 	ordererClock atomic.Pointer[clockReading]
 
 	mutex        sync.Mutex
