@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/channel"
+	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // runWithOneAndTwoShards runs test in the current format.
@@ -60,5 +62,43 @@ func TestSourceRefundsOnlyUnattestedMessagesAfterDeparture(t *testing.T) {
 		s.requireDelivery(beforeRemoval, MessageRejected, nil)
 		s.requireDelivery(settled, MessageAccepted, nil)
 		s.requireDeadChannel()
+	})
+}
+
+// With one shard, the departure reads its markers before the section that has the query.
+func TestAttestationInTheBlockOfTheDeparturePreventsRefund(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	runSupplyChain(t, ledger.CurrentFormat, 0, func(s *supplyChain) {
+		shipment := s.shipLot("lot")
+		s.removeSigner(destinationName)
+		s.closeCollection(destinationName, signerID)
+		c, ctx, sent := s.companyClients[signerID], s.newContext(time.Minute), shipment.Events[0].parseSentMessage()
+		source, destination, err := (&transfer{owner: c, Message: Message{Collection: sourceName, address: sent.Address}}).findEnds(ctx)
+		require.NoError(s.t, err)
+		key := channel.FormatOutboxKey(sent.Address, sent.Name)
+		argument := wire.Encode(&wire.MessageDelivery{Address: source.GetAddress(), Attestation: require.Value(c.readDeparture(ctx, source, destination, key))})
+		departure := Transaction{Collection: sourceName, Operations: []Operation{Call("lots", contract.DepartureFunction, argument)}}
+		// Each refused attempt doubles the client's hint of the steps, so that the next one executes in its first block.
+		for range 6 {
+			require.Value(c.Submit(ctx, Transaction{Collection: sourceName, Operations: append(departure.Operations, RequireExists("absent"))}))
+		}
+
+		release, attestations := s.holdSubmissionsAfter(c, 0, 0), make(chan *wire.MessageAttestation, 1)
+		// An idle leader proposes the first submission alone.
+		submitAsync(ctx, c, Transaction{Collection: sourceName, Operations: []Operation{Put("first", nil)}})
+		time.Sleep(50 * time.Millisecond)
+		go func() {
+			found, _ := c.readMessageRecord(ctx, source.target, key)
+			attestations <- found.attestation
+		}()
+		time.Sleep(50 * time.Millisecond)
+		recorded := submitAsync(ctx, c, departure)
+		time.Sleep(50 * time.Millisecond)
+		release()
+		if s.requireStatus(<-recorded, StatusApplied); <-attestations == nil {
+			s.t.Fatal("the query has not preceded the departure")
+		}
+		s.requireDelivery(shipment, MessagePending, ErrMinorityClosure)
 	})
 }

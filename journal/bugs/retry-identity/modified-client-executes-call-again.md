@@ -1,14 +1,14 @@
 # A modified client can execute its own call again after an upgrade
 
-**Found by** a model-written review of [forged refusals](../unverified-peer/forged-refusal.md). **It is not fixed.** The argument below shows that each fix breaks another promise.
+**Found by** a model-written review of [forged refusals](../unverified-peer/forged-refusal.md). **It is still open.** A fix exists, at the costs below, and is not built.
 
 **Symptom.** A call executes under version 1 on shard A. Version 2 has its keys on shard B. The client sends the call again under the same idempotency key, and version 2 applies or refuses it.
 
 **Cause.** A client states that it holds [a claim](../../key-ownership.md) from the key's shard, and has found no earlier outcome. Executors trust that statement.
 
-## Why executors cannot prevent it
+## What a fix must give up
 
-The argument assumes three properties of the product:
+No fix keeps all of these three properties. The third is a choice of format 4, and not a promise.
 
 1. **Independence.** A transaction on one shard executes while another shard's executors are stopped. Blocks execute in order, so a shard that waited would also answer nothing else in the collection.
 2. **Partitioning.** A shard does not receive the keys of other shards' single-shard transactions. In a private collection, its cluster has only the digests of their batches.
@@ -29,7 +29,9 @@ Execution is a deterministic function of a shard's input, so both steps execute.
 | For 25 hours after an upgrade, a call also checks the shard of each replaced version's keys | 1, and 3, since the client must declare that shard. An added member also lacks the replaced sources, so its executors would disagree |
 | The upgrade sends each shard the others' outcome keys | 2. That is 16 bytes for each call of 25 hours in one block, or 58 GB at 40,000 calls per second |
 | Every shard continually receives all outcome keys, and an upgrade waits for that | 2. Each shard's storage and work grow with the traffic of all shards |
-| A request carries the claim's threshold signature | 3, for every untagged key, since a modified client can pose as one of v0.3.0. Each member then verifies a signature for each such write, which a delivery is charged 30,000 steps for |
+| A request carries threshold signatures of its claim, and of a fence on each shard that the claim lists | 3, for every untagged key, since a modified client can pose as one of v0.3.0. Each member then verifies a signature for each such write, which a delivery is charged 30,000 steps for. Executors would also need their partners' release keys |
+
+The last design is the one to build. An independent model-written review confirmed the two steps and the next section. It refuted the first version's conclusion that no fix exists, which had counted compatibility as a promise.
 
 ## What the client gains
 

@@ -12,7 +12,8 @@ source records in its list of contracts. The source then refuses to send, attest
 With several signers, the destination rejects a message that lacks a removed one, and the others attest that verdict as usual.
 
 **Why it is safe.** The source refunds once every signer has either attested the rejection, or departed without having attested the message. Either statement of one honest signer rules out an acceptance.
-The second rests only on the source's log, so a false departure can stop a channel but doubles nothing. The attestation of the departure only keeps a client from doing that.
+The second rests on the markers in the source's log, with one exception, which an independent model-written review pointed out. If the signer also closes the source alone, its copy can commit and answer a query that the other members drop,
+while their log has the departure. That departure left the signer before this closure, and after its closure of the destination. The attestation therefore comes later than both, and its delivery reaches only the signer's own copy.
 
 | Other design | Result |
 |---|---|
@@ -26,7 +27,7 @@ The second rests only on the source's log, so a false departure can stop a chann
 **Cost.** A transfer into a shared collection takes one more query, before the attestation. Each query for a message writes a marker.
 
 **What no design settles.** A message that the signer has attested, and whose verdict it never saw: only the destination's remaining members know whether it arrived, and the source trusts none of them.
-The markers are per channel, so a message that was open during the signer's last query counts as attested too. If the signer has left the source, its closure can commit a query that the other members drop,
+The markers are per channel, so a message that was open during the signer's last query counts as attested too. If the signer has left the source without a departure from the destination, its closure can commit a query that the other members drop,
 so their markers prove nothing. Those messages need the guide's manual procedure, as do all in format 3.
 
 **Tests.** `TestSourceRefusesGoodsOnAChannelThatItsSignerHasLeft`, `TestSourceRefundsOnlyUnattestedMessagesAfterDeparture`, `TestRefundNeedsDepartureOrRejectionOfEverySigner`, `TestMessageThatMayBeAttestedIsNotRefunded`.
