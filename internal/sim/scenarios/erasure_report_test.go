@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -103,4 +105,38 @@ func TestOrdererErasesBesideStalledCollectionAndAfterRestart(t *testing.T) {
 			s.requireNoError(s.Finish())
 		})
 	}
+}
+
+// After the restart, the first segment's file has only its first body, and the database has the others.
+func TestOrdererErasesSegmentWhoseLaterBodiesAreOnlyInItsDatabase(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, sim.NewTopology(1, 0, 0, 0, "a", "a+b"))
+	erased, kept, orderer := s.FindCollection("a"), s.FindCollection("a+b"), s.GetNode(firstCluster.Orderer(0))
+	var submissions [][]byte
+	s.SendObservers = append(s.SendObservers, func(_, _ ledger.NodeID, message *wire.Message) {
+		if message.GetSubmission() != nil && message.Collection == uint64(erased.ID) && len(submissions) < 2 {
+			submissions = append(submissions, message.GetSubmission())
+		}
+	})
+	s.startNodes()
+	for _, collection := range []*ledger.Collection{erased, erased, kept, kept, kept} {
+		s.awaitReceipt(s.submitAdd(1, collection, 0))
+	}
+	s.runFor(time.Second)
+	orderer.Crash(sim.KillProcess)
+	orderer.Restart()
+	s.approvePurges(erased, 1)
+	s.retainLogs(1)
+	for position := s.getTip(erased).GetLastPosition(); s.getStatus(orderer.ID, erased).ErasedPosition < position; {
+		s.requireTrue(s.getTip(erased).Height < 3*prunableHeight, "position %d is not erased", position)
+		s.awaitReceipt(s.submitAdd(1, erased, 0))
+	}
+	for _, submission := range submissions {
+		s.requireNoError(findValue(orderer, submission))
+		s.requireNoError(orderer.Store.Scan(nil, nil, func(entry kv.Entry) bool {
+			s.requireTrue(!bytes.Contains(entry.Value, submission), "the database has an erased submission under the key %q", entry.Key)
+			return true
+		}))
+	}
+	s.requireNoError(s.Finish())
 }

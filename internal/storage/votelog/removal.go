@@ -19,10 +19,26 @@ func (l *Log) CloseSegment(then func(lengths []uint32)) {
 	l.AwaitSync(l.writeCount, func() {
 		var lengths []uint32
 		l.runJob(func() (err error) {
-			lengths, err = readSegmentLengths(l.store)
+			lengths, err = measureSegments(l.store)
 			return err
 		}, func() { then(lengths[:min(closedCount, len(lengths))]) })
 	})
+}
+
+// measureSegments is readSegmentLengths, but includes the bodies after the end of a file that a restart has left only in the store.
+func measureSegments(store kv.Store) ([]uint32, error) {
+	lengths, err := readSegmentLengths(store)
+	if err != nil {
+		return nil, err
+	}
+	err = store.Scan(bodyCopyKey, kv.GetPrefixEnd(bodyCopyKey), func(entry kv.Entry) bool {
+		location := batchlog.Location{Segment: uint32(entry.Version >> 32), Offset: uint32(entry.Version), ByteCount: uint32(len(entry.Value))}
+		if index := int(location.Segment) - 1; index >= 0 && index < len(lengths) {
+			lengths[index] = max(lengths[index], location.GetEnd())
+		}
+		return true
+	})
+	return lengths, err
 }
 
 // RemoveSegments deletes closed segments that no record names any more, and then calls then. It first
