@@ -45,7 +45,7 @@ type Rules struct {
 	HasLogRetention bool
 	// HasVersionRetention: a change may limit how long past positions stay readable.
 	HasVersionRetention bool
-	// RetainsAfterClosure: the earliest position also moves in a closed collection.
+	// RetainsAfterClosure: the earliest position also moves in a closed collection, which executes its owner's purges.
 	RetainsAfterClosure bool
 	// RepaysClockErrors: after the timestamp has stepped back, the log time is slower until it has lost as much.
 	RepaysClockErrors bool

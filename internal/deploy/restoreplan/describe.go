@@ -44,7 +44,7 @@ func (p *Plan) describeLog(hasNoCaveat bool) string {
 	case !hasNoCaveat:
 		return fmt.Sprintf("the stores reach position %d", position)
 	case isShared:
-		return fmt.Sprintf("nothing is lost. The stores reach position %d, and the other members supply the rest", position)
+		return fmt.Sprintf("nothing is lost. The stores reach position %d, and the other members supply the rest, unless they have lost it too", position)
 	default:
 		return fmt.Sprintf("nothing is lost. The stores reach position %d", position)
 	}
