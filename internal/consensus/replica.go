@@ -261,6 +261,11 @@ func (r *Replica) Advance() {
 // GetTerm returns the current term.
 func (r *Replica) GetTerm() uint64 { return r.rules.Term }
 
+// GetFinalizedHeight returns the highest height that the replica knows to be final, even if it lacks that block.
+func (r *Replica) GetFinalizedHeight() uint64 {
+	return max(r.committed.Height, r.finalization.GetHeight())
+}
+
 // GetLeader returns the leader of the current term.
 func (r *Replica) GetLeader() ledger.NodeID { return r.committee.GetLeader(r.rules.Term) }
 

@@ -1,5 +1,7 @@
 package ledger
 
+import "time"
+
 // HeightRange holds the heights from Low through High.
 type HeightRange struct{ Low, High uint64 }
 
@@ -21,6 +23,25 @@ type DependencyRead struct {
 	// A shard with a steady lag need not be awaited while it is below LateHeight. It then executes the read, and its later blocks, late.
 	LateHeight uint64
 }
+
+// MaxReadLag is the longest lag of a cluster in a dependency for which the other reads of that dependency wait.
+const MaxReadLag = 50 * time.Second
+
+// ReadState says whether a DependencyRead can be ordered, or else what it waits for.
+type ReadState int
+
+// The states of a read.
+const (
+	// ReadStalled waits for a cluster that has shown no recent progress.
+	ReadStalled ReadState = iota
+	// ReadBehindLag waits for a cluster that advances.
+	ReadBehindLag
+	// ReadBehindLongLag waits for a cluster that advances, but lags too far to execute the read late, and by at most MaxReadLag.
+	ReadBehindLongLag
+	// ReadWithheld waits for a read in ReadBehindLongLag, whose bound it would raise.
+	ReadWithheld
+	ReadExecutable
+)
 
 // ReadRanges holds, for each dependency that a block reads, the heights that are executable for all of its batches.
 type ReadRanges map[CollectionID]HeightRange

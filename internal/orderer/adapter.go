@@ -8,7 +8,6 @@ import (
 	"pinegate.example/cordon/internal/orderer/admission"
 	"pinegate.example/cordon/internal/orderer/mempool"
 	"pinegate.example/cordon/internal/orderer/rejoin"
-	"pinegate.example/cordon/internal/orderer/vector"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -89,15 +88,17 @@ func (a logAdapter) IsDependencyClosed(id ledger.CollectionID) bool {
 
 func (a logAdapter) GetReadGate() mempool.ReadGate { return a.log.readGate }
 
-// FindStall includes this cluster's executors. They would hold up every later block while they execute the dependency's backlog.
 func (a logAdapter) FindStall(dependency ledger.CollectionID, section int) (time.Time, bool) {
-	if read := a.log.logByID[dependency]; read != nil {
-		if deliveredAt, found := read.budgetShare.Work.FindOldestUnanswered(); found && a.log.env.Now().Sub(deliveredAt) > vector.MaxReadLateness {
-			return deliveredAt.Add(vector.MaxReadLateness), true
-		}
-	}
 	return a.log.readGate.FindStall(dependency, section)
 }
+
+func (a logAdapter) MeasureExecutionLag() (time.Duration, bool) { return a.log.measureExecutionLag() }
+
+func (a logAdapter) GetMinFreshHeight(moment time.Time) uint64 {
+	return a.log.getMinFreshHeight(moment)
+}
+
+func (a logAdapter) GetIsolationHeight() uint64 { return a.log.isolation.minFreshHeight }
 
 func (a logAdapter) NoteReadDemand() { a.log.standby.fetchBlocks() }
 

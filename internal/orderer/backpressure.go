@@ -42,7 +42,12 @@ func (l *collectionLog) updateSlowdownRule() {
 
 // noteAnswered takes the height of a verified release.
 func (l *collectionLog) noteAnswered(height uint64) {
-	if l.budgetShare.Work.NoteAnswered(height, l.committee.Voters) && l.voter != nil {
+	deliveredAt, wasOwed := l.budgetShare.Work.FindOldestUnanswered()
+	hasChanged := l.budgetShare.Work.NoteAnswered(height, l.committee.Voters)
+	if nextDeliveredAt, isOwed := l.budgetShare.Work.FindOldestUnanswered(); wasOwed && (!isOwed || nextDeliveredAt.After(deliveredAt)) {
+		l.releaseLag.noteRelease(deliveredAt, l.env.Now())
+	}
+	if hasChanged && l.voter != nil {
 		l.voter.replica.Advance()
 	}
 }

@@ -97,6 +97,7 @@ func (l *collectionLog) startRole() {
 	} else {
 		l.followerRecovery.start()
 	}
+	l.isolation.updateState()
 	l.offer.restart()
 }
 

@@ -44,19 +44,21 @@ type collectionLog struct {
 	intake      *admission.Intake
 	schedule    *admission.Schedule
 	budgetShare *budget.Share
+	releaseLag  releaseLag
 	mempool     *mempool.Mempool
 	readGate    *vector.ReadGate
 	deliverer   *delivery.Deliverer
 	firewall    *firewall
 	releases    *receipts.Receiver
 
-	catchUp  *catchUp
-	standby  *standby
-	horizon  *horizonTracker
-	offer    *approvalOffer
-	hold     *versionHold
-	started  startedMembers
-	backfill *rejoin.Backfill
+	catchUp   *catchUp
+	standby   *standby
+	isolation *isolation
+	horizon   *horizonTracker
+	offer     *approvalOffer
+	hold      *versionHold
+	started   startedMembers
+	backfill  *rejoin.Backfill
 	// retentionProber keeps the retentions of versions advancing while no client does.
 	retentionProber *retentionProber
 	// startWait exempts a collection that has never started from readiness.
@@ -112,7 +114,7 @@ func newCollectionLog(o *Orderer, collection *ledger.Collection) (*collectionLog
 	if err := log.connectParts(); err != nil {
 		return nil, err
 	}
-	log.firewall, log.standby = newFirewall(log), &standby{log: log}
+	log.firewall, log.standby, log.isolation = newFirewall(log), &standby{log: log}, newIsolation(log)
 	log.catchUp, log.offer, log.recoveryOffer = newCatchUp(log), newApprovalOffer(log), newRecoveryOffer(log)
 	log.followerRecovery, log.horizon = newFollowerRecovery(log), newHorizonTracker(log)
 	log.hold, log.retentionProber = newVersionHold(log), newRetentionProber(log)
@@ -281,6 +283,7 @@ func (l *collectionLog) handleLinkUp(peer ledger.NodeID) {
 		l.voter.replica.HandleLinkUp(peer)
 	}
 	l.mempool.HandleLinkUp(peer)
+	l.isolation.updateState()
 }
 
 func (l *collectionLog) handleLinkDown(peer ledger.NodeID) {
@@ -293,6 +296,7 @@ func (l *collectionLog) handleLinkDown(peer ledger.NodeID) {
 	if peer == l.getLeader() {
 		l.mempool.HandleLeaderDown()
 	}
+	l.isolation.updateState()
 }
 
 // noteCommitted takes the next block, which the store has just recorded as committed.

@@ -9,6 +9,7 @@ import (
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/fetch"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer/vector"
 	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -18,10 +19,13 @@ const (
 	standbyInterval = 250 * time.Millisecond
 	// maxUnfinalizedCount bounds the fetched blocks that await the finalization of a descendant.
 	maxUnfinalizedCount = 256
+	// A voter does not end a response within both of these limits while it has a further block.
+	maxLastResponseBlocks = 32
+	maxLastResponseBytes  = ledger.MaxBlockBytes / 2
 )
 
 // standby fetches a follower's blocks from the other members while its company's seat is disconnected, and a read
-// needs them. Otherwise no collection whose quorum needs this company could read the collection. The follower's own
+// needs them. Otherwise that read would be stale, or impossible if its quorum needs this company. The follower's own
 // cluster attests those blocks. See docs/internals/delivery.md, "Delivery without the seat".
 type standby struct {
 	log      *collectionLog
@@ -30,11 +34,29 @@ type standby struct {
 	// unfinalized is a notarized chain from the committed block. It may be abandoned, so only its source can extend it.
 	unfinalized []*consensus.Block
 	source      ledger.NodeID
+	// syncedAt is when this orderer last got a partner's latest block. minFreshHeight was the committed height at the first
+	// such time after a pause.
+	syncedAt       time.Time
+	minFreshHeight uint64
+}
+
+func (s *standby) getMinFreshHeight(moment time.Time) uint64 {
+	if s.syncedAt.Before(moment) {
+		return noFreshHeight
+	}
+	return s.minFreshHeight
+}
+
+func (s *standby) noteSynchronized() {
+	if timing.GetRemaining(vector.FreshnessBound, s.syncedAt, s.log.env.Now()) == 0 {
+		s.minFreshHeight = s.log.history.committed.Height
+	}
+	s.syncedAt = s.log.env.Now()
 }
 
 func (s *standby) isNeeded() bool {
-	l, memberCount := s.log, len(s.log.committee.Members)
-	return l.voter == nil && consensus.CountQuorumClusters(memberCount) < memberCount && !l.hasRefusedVoterKey() &&
+	l := s.log
+	return l.voter == nil && len(l.committee.Members) > 1 && !l.hasRefusedVoterKey() &&
 		l.history.committed.GetRules().AdvancesOnlyReadDependencies && l.announcer.IsUnreachable(l.committee.GetCluster(l.self.Cluster().Company))
 }
 
@@ -87,12 +109,16 @@ func (s *standby) handleResponse(source ledger.NodeID, response *wire.Message) e
 		s.source, s.unfinalized = source, nil
 	}
 	firstHeight := s.getLastHeader().Height + 1
-	err := s.addBlocks(response.GetBlocks().GetBlocks())
+	byteCount, err := s.addBlocks(response.GetBlocks().GetBlocks())
 	s.attestCommitted()
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case s.getLastHeader().Height < firstHeight:
+	}
+	addedCount := int(s.getLastHeader().Height + 1 - firstHeight)
+	if addedCount == len(response.GetBlocks().GetBlocks()) && addedCount <= maxLastResponseBlocks && byteCount <= maxLastResponseBytes {
+		s.noteSynchronized()
+	}
+	if addedCount == 0 {
 		return fetch.ErrUnavailable
 	}
 	s.transfer.Cancel()
@@ -101,24 +127,26 @@ func (s *standby) handleResponse(source ledger.NodeID, response *wire.Message) e
 }
 
 // addBlocks commits the blocks through the last finalized one. It leaves the end of an epoch to the seat.
-func (s *standby) addBlocks(blocks []*wire.Block) error {
+// It returns the size of all sections of the added blocks.
+func (s *standby) addBlocks(blocks []*wire.Block) (byteCount uint64, err error) {
 	l := s.log
 	for _, encoded := range blocks[:min(len(blocks), maxUnfinalizedCount)] {
 		header, err := l.directory.ParseHeader(l.collection, encoded.GetHeader())
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if ledger.Hash(header.ParentHash) != s.getLastHeader().Hash || header.EndsEpoch() || len(s.unfinalized) == maxUnfinalizedCount {
-			return nil
+			return byteCount, nil
 		}
 		isFinalized, err := l.committee.VerifyBlockCertificate(l.directory, header, encoded.Certificate)
 		if err != nil {
-			return fmt.Errorf("certificate of block %d: %w", header.Height, err)
+			return 0, fmt.Errorf("certificate of block %d: %w", header.Height, err)
 		}
 		batches, err := s.parseSections(header, encoded.Batches)
 		if err != nil {
-			return err
+			return 0, err
 		}
+		byteCount += header.CountBytes()
 		if s.unfinalized = append(s.unfinalized, &consensus.Block{Header: header, Batches: batches}); isFinalized {
 			for _, block := range s.unfinalized {
 				l.commitFollowedBlock(block)
@@ -126,7 +154,7 @@ func (s *standby) addBlocks(blocks []*wire.Block) error {
 			s.unfinalized = nil
 		}
 	}
-	return nil
+	return byteCount, nil
 }
 
 // parseSections returns the batches of this shard's section and of the cross section, if encoded has exactly those.

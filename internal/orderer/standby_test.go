@@ -30,7 +30,8 @@ func TestStandbyCommitsOnlyFinalizedBlocks(t *testing.T) {
 	second := &consensus.Block{Header: c.NewHeader(first.Header, &wire.Header{Term: consensus.FirstTerm, Sections: []*wire.SectionSummary{{}, {}}})}
 	checkResponse := func(expectedError string, expectedHeight uint64, blocks ...*wire.Block) {
 		t.Helper()
-		checkError(t, log.standby.addBlocks(blocks), expectedError)
+		_, err := log.standby.addBlocks(blocks)
+		checkError(t, err, expectedError)
 		if height := log.history.committed.Height; height != expectedHeight {
 			t.Fatalf("the committed height is %d, expected %d", height, expectedHeight)
 		}

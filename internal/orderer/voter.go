@@ -12,6 +12,7 @@ import (
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/orderer/mempool"
 	"pinegate.example/cordon/internal/orderer/vector"
+	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -26,6 +27,7 @@ type voter struct {
 	changes *changePool
 	// pacingTimer ends the delay of a proposal, of a vote or of an idle checkpoint.
 	pacingTimer node.Timer
+	proposedAt  time.Time
 	// idleSince is the time of the last commit, or of the last complaint about a missing idle checkpoint.
 	idleSince        time.Time
 	hasDeferredBlock bool
@@ -125,6 +127,7 @@ func (v *voter) BuildBlock(term uint64, parent *ledger.Header, uncommitted []*co
 		// A delay cannot add to a full block, so it would only limit the throughput. See journal/large-value-overload.md.
 		transactionCount, isBlockFull := v.log.mempool.CountUnproposed(uncommitted)
 		remaining := v.log.schedule.GetProposalDelay(transactionCount, v.log.budgetShare.GetObeyedInterval())
+		remaining = max(remaining, timing.GetRemaining(v.log.mempool.GetLagInterval(), v.proposedAt, v.log.env.Now()))
 		if remaining > 0 && !isBlockFull {
 			v.pacingTimer.Reset(remaining)
 			return nil
@@ -160,6 +163,7 @@ func (v *voter) selectContent(parent *ledger.Header, uncommitted []*consensus.Bl
 
 func (v *voter) assembleBlock(term uint64, parent *ledger.Header, content mempool.Content, change *ledger.Change) *consensus.Block {
 	now := v.log.env.Now()
+	v.proposedAt = now
 	v.setClockOffset(0)
 	v.log.noteBlockActivity()
 	fields := &wire.Header{Term: term, TimestampNs: ledger.ChooseTimestampNs(parent, now), Sections: content.Sections}

@@ -1341,8 +1341,13 @@ type Announcement struct {
 	RequiredHeight uint64 `protobuf:"varint,3,opt,name=required_height,json=requiredHeight,proto3" json:"required_height,omitempty"`
 	// No cross section through this height makes the sender's cluster wait for another shard's orderers.
 	ExchangedHeight uint64 `protobuf:"varint,4,opt,name=exchanged_height,json=exchangedHeight,proto3" json:"exchanged_height,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From wire version 4. Zero, unless the sender's executors lag by over 5 s. It is then the first block that they may not have executed.
+	FirstBackloggedHeight uint64 `protobuf:"varint,5,opt,name=first_backlogged_height,json=firstBackloggedHeight,proto3" json:"first_backlogged_height,omitempty"`
+	// From wire version 4. Zero, unless the sender votes on the collection and has been cut off from a quorum of it.
+	// It is the maximum value during that isolation, and then the height that the collection had reached by its end.
+	MinFreshHeight uint64 `protobuf:"varint,6,opt,name=min_fresh_height,json=minFreshHeight,proto3" json:"min_fresh_height,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Announcement) Reset() {
@@ -1399,6 +1404,20 @@ func (x *Announcement) GetRequiredHeight() uint64 {
 func (x *Announcement) GetExchangedHeight() uint64 {
 	if x != nil {
 		return x.ExchangedHeight
+	}
+	return 0
+}
+
+func (x *Announcement) GetFirstBackloggedHeight() uint64 {
+	if x != nil {
+		return x.FirstBackloggedHeight
+	}
+	return 0
+}
+
+func (x *Announcement) GetMinFreshHeight() uint64 {
+	if x != nil {
+		return x.MinFreshHeight
 	}
 	return 0
 }
@@ -2569,14 +2588,16 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\"q\n" +
 	"\rAnnouncements\x12=\n" +
 	"\rannouncements\x18\x01 \x03(\v2\x17.cordon.v1.AnnouncementR\rannouncements\x12!\n" +
-	"\fis_broadcast\x18\x02 \x01(\bR\visBroadcast\"\xa7\x01\n" +
+	"\fis_broadcast\x18\x02 \x01(\bR\visBroadcast\"\x89\x02\n" +
 	"\fAnnouncement\x12\x1e\n" +
 	"\n" +
 	"dependency\x18\x01 \x01(\x06R\n" +
 	"dependency\x12#\n" +
 	"\rusable_height\x18\x02 \x01(\x04R\fusableHeight\x12'\n" +
 	"\x0frequired_height\x18\x03 \x01(\x04R\x0erequiredHeight\x12)\n" +
-	"\x10exchanged_height\x18\x04 \x01(\x04R\x0fexchangedHeight\"`\n" +
+	"\x10exchanged_height\x18\x04 \x01(\x04R\x0fexchangedHeight\x126\n" +
+	"\x17first_backlogged_height\x18\x05 \x01(\x04R\x15firstBackloggedHeight\x12(\n" +
+	"\x10min_fresh_height\x18\x06 \x01(\x04R\x0eminFreshHeight\"`\n" +
 	"\x0eCatchUpRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x128\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x16.cordon.v1.IncarnationR\vincarnation\"\xf1\x02\n" +

@@ -1397,6 +1397,16 @@ func (m *Announcement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinFreshHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinFreshHeight))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.FirstBackloggedHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstBackloggedHeight))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ExchangedHeight != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExchangedHeight))
 		i--
@@ -3094,6 +3104,12 @@ func (m *Announcement) SizeVT() (n int) {
 	}
 	if m.ExchangedHeight != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExchangedHeight))
+	}
+	if m.FirstBackloggedHeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstBackloggedHeight))
+	}
+	if m.MinFreshHeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinFreshHeight))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6202,6 +6218,44 @@ func (m *Announcement) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExchangedHeight |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstBackloggedHeight", wireType)
+			}
+			m.FirstBackloggedHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstBackloggedHeight |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinFreshHeight", wireType)
+			}
+			m.MinFreshHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinFreshHeight |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11138,6 +11192,44 @@ func (m *Announcement) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExchangedHeight |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstBackloggedHeight", wireType)
+			}
+			m.FirstBackloggedHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstBackloggedHeight |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinFreshHeight", wireType)
+			}
+			m.MinFreshHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinFreshHeight |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

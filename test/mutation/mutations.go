@@ -40,6 +40,8 @@ var mutations = []mutation{
 	{"Vector: fresh", "internal/orderer/vector/rules.go", "max(freshHeight, ", "max(0*freshHeight, "},
 	{"Vector: fresh for the last batch to arrive", "internal/orderer/mempool/waiting_reads.go", "= max(heights[", "= min(heights["},
 	{"Vector: fresh after a restart", "internal/orderer/vector/frontier.go", "min(f.startHeight, f.usable.Height)", "0"},
+	disable("Vector: not read during an isolation", "internal/orderer/vector/rules.go",
+		"header.DependencyHeights[index] < all[id].log.GetMinFreshHeight(receivedAt.Add(-FreshnessBound))"),
 	disable("Vector: fresh in format 2", "internal/orderer/vector/rules_format2.go", "header.Term == parent.Term"),
 	disable("Vector delta: follows no checkpoint", "internal/ledger/vector_delta.go", "!p.allowsVectorDelta(parent, header.Change)"),
 	disable("Vector delta: has its parent's base", "internal/ledger/vector_delta.go", "delta.BasePosition != position"),

@@ -70,6 +70,7 @@ type pool struct {
 	readTimer      node.Timer
 	// rechecks limits the calls of recheckReads, and watches those of watchLeader.
 	rechecks, watches timing.RecheckLimiter
+	lag               lagLimits
 	inlineLimit       inlineLimit
 }
 

@@ -32,11 +32,11 @@ type readClass struct {
 // classResult is what a scan has learned from the gate about one class.
 type classResult struct {
 	// blocked is not executable, and so neither is a read that arrived later.
-	blocked *ledger.DependencyRead
+	blocked *checkedRead
 	// If hasFreshRange, freshRange is executable and fresh, whenever a read has arrived.
 	hasFreshRange   bool
 	freshRange      ledger.HeightRange
-	executableCount int
+	evaluationCount int
 }
 
 func (p *pool) newScan(ancestors chain) *readScan {
@@ -68,26 +68,39 @@ func (s *readScan) getClassResult(read *ledger.DependencyRead) *classResult {
 	return result
 }
 
-// findExecutableRange returns a subset of ReadGate.FindExecutableRange.
-func (s *readScan) findExecutableRange(read *ledger.DependencyRead) (executable ledger.HeightRange, found bool) {
-	gate, result := s.pool.log.GetReadGate(), s.getClassResult(read)
-	if blocked := result.blocked; blocked != nil && read.MinHeight >= blocked.MinHeight && len(read.FreshHeights) <= len(blocked.FreshHeights) {
-		return ledger.HeightRange{}, false
+// checkRead sets the state of read, and its executable heights.
+func (s *readScan) checkRead(read *checkedRead) {
+	result, maxHeights := s.getClassResult(&read.DependencyRead), s.pool.lag.maxHeights
+	if blocked := result.blocked; blocked != nil && blocked != read &&
+		read.MinHeight >= blocked.MinHeight && len(read.FreshHeights) <= len(blocked.FreshHeights) {
+		if read.state = blocked.state; read.state != ledger.ReadWithheld {
+			read.updateMaxHeight(s)
+		}
+		return
 	}
-	if result.executableCount == 1 {
-		result.executableCount++
-		result.freshRange, result.hasFreshRange = gate.FindExecutableRange(
-			ledger.DependencyRead{Dependency: read.Dependency, Submitter: read.Submitter, Section: read.Section})
+	read.executable, read.state = s.findExecutableRange(read.DependencyRead, result)
+	if read.updateMaxHeight(s); read.state == ledger.ReadExecutable && maxHeights != nil {
+		var found bool
+		if read.executable, found = s.pool.log.GetReadGate().LimitRange(read.Dependency, read.executable, maxHeights); !found {
+			read.state = ledger.ReadWithheld
+		}
 	}
-	if result.hasFreshRange && read.MinHeight <= result.freshRange.High {
-		return ledger.HeightRange{Low: max(result.freshRange.Low, read.MinHeight), High: result.freshRange.High}, true
-	}
-	if executable, found = gate.FindExecutableRange(*read); found {
-		result.executableCount++
-	} else {
+	if read.state != ledger.ReadExecutable {
 		result.blocked = read
 	}
-	return executable, found
+}
+
+// findExecutableRange returns a subset of ReadGate.FindExecutableRange. It omits the low heights only if no lag limit needs them.
+func (s *readScan) findExecutableRange(read ledger.DependencyRead, result *classResult) (ledger.HeightRange, ledger.ReadState) {
+	gate := s.pool.log.GetReadGate()
+	if result.evaluationCount++; result.evaluationCount == 2 && s.pool.lag.maxHeights == nil {
+		freshRange, state := gate.FindExecutableRange(ledger.DependencyRead{Dependency: read.Dependency, Submitter: read.Submitter, Section: read.Section})
+		result.freshRange, result.hasFreshRange = freshRange, state == ledger.ReadExecutable
+	}
+	if result.hasFreshRange && read.MinHeight <= result.freshRange.High {
+		return ledger.HeightRange{Low: max(result.freshRange.Low, read.MinHeight), High: result.freshRange.High}, ledger.ReadExecutable
+	}
+	return gate.FindExecutableRange(read)
 }
 
 // fixFreshHeights adds the members that have announced their bounds to read.FreshHeights. Their voters must hold its batch.

@@ -20,7 +20,9 @@ type ReadGate interface {
 	// NewRead returns the read of a dependency by a batch that arrives now.
 	NewRead(dependency ledger.CollectionID, batch *ledger.BatchSummary) ledger.DependencyRead
 	// FindExecutableRange returns the heights at which read can be ordered. If there is none, Mempool.RetryReads follows.
-	FindExecutableRange(read ledger.DependencyRead) (executable ledger.HeightRange, found bool)
+	FindExecutableRange(read ledger.DependencyRead) (ledger.HeightRange, ledger.ReadState)
+	// LimitRange returns the heights of executable at which a read of dependency raises no entry above maxHeights.
+	LimitRange(dependency ledger.CollectionID, executable ledger.HeightRange, maxHeights map[ledger.CollectionID]uint64) (limited ledger.HeightRange, found bool)
 	// GetFreshHeight returns the lowest height of dependency that this voter now accepts.
 	GetFreshHeight(dependency ledger.CollectionID) uint64
 	// ListFreshHeights returns the lowest height of dependency that each member now accepts, if it has announced one.
@@ -42,10 +44,14 @@ type readState struct {
 	waitState
 }
 
-// checkedRead has the heights that its last check found executable.
+// checkedRead has the result of its last check.
 type checkedRead struct {
 	ledger.DependencyRead
+	state      ledger.ReadState
 	executable ledger.HeightRange
+	// hasMaxHeight is set from ledger.ReadBehindLongLag until the read is ordered or its cluster stops. No block then reads above maxHeight.
+	hasMaxHeight bool
+	maxHeight    uint64
 }
 
 // hasReads reports whether a child of tip that holds the batch would be subject to the rules for reads.
@@ -82,11 +88,10 @@ func (p *pool) checkReads(e *entry, scan *readScan) bool {
 	}
 	isExecutable := true
 	for index := range e.reads {
-		var found bool
 		read := &e.reads[index]
 		p.updateReadBounds(e, &read.DependencyRead, scan)
-		read.executable, found = scan.findExecutableRange(&read.DependencyRead)
-		isExecutable = isExecutable && found
+		scan.checkRead(read)
+		isExecutable = isExecutable && read.state == ledger.ReadExecutable
 	}
 	if isExecutable {
 		e.blockedSince = time.Time{}
@@ -107,6 +112,7 @@ func (p *pool) canSelectReads(e *entry, scan *readScan, allowsReads bool) bool {
 // It also repeats lost requests.
 func (p *pool) recheckReads(includesExecutable bool) {
 	scan, isAnyUnblocked := p.newScan(p.getCommittedChain()), false
+	p.updateLagLimits(scan)
 	checkedCount := 0
 	for _, e := range p.queue {
 		isBlocked := e.state == stateDeferred || !e.blockedSince.IsZero()

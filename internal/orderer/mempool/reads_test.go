@@ -18,9 +18,15 @@ func (*blockedGate) NewRead(dependency ledger.CollectionID, _ *ledger.BatchSumma
 	return ledger.DependencyRead{Dependency: dependency}
 }
 
-func (g *blockedGate) FindExecutableRange(ledger.DependencyRead) (ledger.HeightRange, bool) {
-	g.checkCount++
-	return ledger.HeightRange{}, g.isOpen
+func (g *blockedGate) FindExecutableRange(ledger.DependencyRead) (ledger.HeightRange, ledger.ReadState) {
+	if g.checkCount++; g.isOpen {
+		return ledger.HeightRange{}, ledger.ReadExecutable
+	}
+	return ledger.HeightRange{}, ledger.ReadStalled
+}
+
+func (*blockedGate) LimitRange(_ ledger.CollectionID, executable ledger.HeightRange, _ map[ledger.CollectionID]uint64) (ledger.HeightRange, bool) {
+	return executable, true
 }
 
 func (*blockedGate) GetFreshHeight(ledger.CollectionID) uint64                        { return 0 }

@@ -134,10 +134,10 @@ func (a *Announcer) sendMessage(message *wire.Message, orderers []ledger.NodeID)
 	}
 }
 
-// listReadableTables returns the tables of the shared collections that have a usable block.
+// listReadableTables returns the tables of the shared collections that have a usable block, or an isolation.
 func (a *Announcer) listReadableTables() (tables []*progressTable) {
 	for _, collection := range a.directory.Collections {
-		if table := a.findTable(collection.ID); table != nil && len(collection.Committee) > 1 && table.usable.Height > 0 {
+		if table := a.findTable(collection.ID); table != nil && len(collection.Committee) > 1 && max(table.usable.Height, table.log.GetIsolationHeight()) > 0 {
 			tables = append(tables, table)
 		}
 	}
@@ -154,9 +154,28 @@ func (a *Announcer) sendAnnouncements(tables []*progressTable, isBroadcast bool,
 		body.Announcements = append(body.Announcements, &wire.Announcement{
 			Dependency:   uint64(table.collection.ID),
 			UsableHeight: own.usableHeight, RequiredHeight: own.requiredHeight, ExchangedHeight: own.exchangedHeight,
+			FirstBackloggedHeight: own.firstBackloggedHeight, MinFreshHeight: own.minFreshHeight,
 		})
 	}
-	a.sendMessage(&wire.Message{Collection: uint64(tables[0].collection.ID), Body: &wire.Message_Announcements{Announcements: body}}, to)
+	sendBody := func(body *wire.Announcements, to []ledger.NodeID) {
+		a.sendMessage(&wire.Message{Collection: uint64(tables[0].collection.ID), Body: &wire.Message_Announcements{Announcements: body}}, to)
+	}
+	isEarlierVersion := func(id ledger.NodeID) bool { return a.env.GetWireVersion(id) < wire.Version4 }
+	if slices.ContainsFunc(to, isEarlierVersion) {
+		sendBody(omitVersion4Fields(body), slices.DeleteFunc(slices.Clone(to), func(id ledger.NodeID) bool { return !isEarlierVersion(id) }))
+		to = slices.DeleteFunc(slices.Clone(to), isEarlierVersion)
+	}
+	sendBody(body, to)
+}
+
+func omitVersion4Fields(body *wire.Announcements) *wire.Announcements {
+	reduced := &wire.Announcements{IsBroadcast: body.IsBroadcast}
+	for _, each := range body.Announcements {
+		reduced.Announcements = append(reduced.Announcements, &wire.Announcement{
+			Dependency: each.Dependency, UsableHeight: each.UsableHeight, RequiredHeight: each.RequiredHeight, ExchangedHeight: each.ExchangedHeight,
+		})
+	}
+	return reduced
 }
 
 // NoteDelivered takes each delivered block, before its collection's frontier advances.
@@ -177,14 +196,52 @@ func (a *Announcer) NoteUsable(id ledger.CollectionID) {
 	}
 	a.sendAnnouncements([]*progressTable{table}, false, subscribers...)
 	table.subscriptions = slices.DeleteFunc(table.subscriptions, func(s subscription) bool { return s.height <= table.usable.Height })
-	if a.isBroadcasting && table.unannouncedCrossHeight > 0 && len(table.collection.Committee) > 1 && !slices.Contains(a.unannounced, table) {
-		a.unannounced = append(a.unannounced, table)
+	if table.unannouncedCrossHeight > 0 && a.addBroadcast(table) {
 		node.StartAlignedTimer(a.env, a.broadcastTimer, broadcastPeriod)
 	}
 	if table.unannouncedCrossHeight <= table.usable.Height {
 		table.unannouncedCrossHeight = 0
 	}
 	table.notifyGates()
+}
+
+// addBroadcast puts table in the next broadcast, and reports whether that needs to be sent.
+func (a *Announcer) addBroadcast(table *progressTable) bool {
+	isNeeded := a.isBroadcasting && len(table.collection.Committee) > 1
+	if isNeeded && !slices.Contains(a.unannounced, table) {
+		a.unannounced = append(a.unannounced, table)
+	}
+	return isNeeded
+}
+
+// BroadcastSoon runs when Log.GetIsolationHeight of a collection has changed.
+func (a *Announcer) BroadcastSoon(id ledger.CollectionID) {
+	table := a.findTable(id)
+	if table.notifyGates(); a.addBroadcast(table) {
+		a.broadcastTimer.Reset(0)
+	}
+}
+
+// FindBroadcastMinFreshHeight returns the highest MinFreshHeight that 2f+1 orderers of this company's seat of a collection have broadcast.
+func (a *Announcer) FindBroadcastMinFreshHeight(id ledger.CollectionID, seat ledger.ClusterID) uint64 {
+	if seat.Company != a.self.Cluster().Company {
+		return 0 // This company has been removed.
+	}
+	heights := new(heightBuffer)[:0]
+	for _, each := range a.findTable(id).broadcasts.clusters[seat.Shard].announcements {
+		heights = append(heights, each.minFreshHeight)
+	}
+	return selectHighest(heights, 2*a.directory.OrdererFaults+1)
+}
+
+// CountConfirmedLinks returns the number of orderers of another cluster whose link has come up, and has not failed since.
+func (a *Announcer) CountConfirmedLinks(cluster ledger.ClusterID) (linkCount int) {
+	for index := range a.directory.OrdererCount() {
+		if id := cluster.Orderer(index); a.wasConnected[id] && !a.env.IsLinkDown(id) {
+			linkCount++
+		}
+	}
+	return linkCount
 }
 
 // HandleRequest ignores a collection that this orderer lacks, since the sender may have had its update first.
@@ -206,7 +263,10 @@ func (a *Announcer) HandleAnnouncements(from ledger.NodeID, message *wire.Announ
 	var updated []*progressTable
 	for _, received := range message.GetAnnouncements() {
 		if table := a.findSharedTable(received.GetDependency(), from); table != nil && !slices.Contains(updated, table) {
-			table.setAnnouncement(from, announcement{received.UsableHeight, received.RequiredHeight, received.ExchangedHeight, a.env.Now()}, message.IsBroadcast)
+			table.setAnnouncement(from, announcement{
+				usableHeight: received.UsableHeight, requiredHeight: received.RequiredHeight, exchangedHeight: received.ExchangedHeight,
+				firstBackloggedHeight: received.FirstBackloggedHeight, minFreshHeight: received.MinFreshHeight, receivedAt: a.env.Now(),
+			}, message.IsBroadcast)
 			updated = append(updated, table)
 		}
 	}

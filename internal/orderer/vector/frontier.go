@@ -13,8 +13,8 @@ import (
 // FreshnessBound is how long after an orderer could use a position a leader may still record an earlier one.
 const FreshnessBound = time.Second
 
-// sampleRetention exceeds FreshnessBound by the time that a proposal may wait for its first check.
-const sampleRetention = 16 * FreshnessBound
+// sampleRetention covers the longest lag that is measured, and the time that a proposal may wait for its first check.
+const sampleRetention = ledger.MaxReadLag + FreshnessBound
 
 // Log is one collection's log, as far as its dependents need it.
 type Log interface {
@@ -34,6 +34,13 @@ type Log interface {
 	GetHeader(height uint64) *ledger.Header
 	// GetAnsweredHeight returns a height that this cluster's executors have passed.
 	GetAnsweredHeight() uint64
+	// MeasureExecutionLag returns the latency of those executors' releases while it stays above MaxReadLateness, and otherwise
+	// zero. isOverdue means that they have owed a release for longer than both.
+	MeasureExecutionLag() (sustainedLag time.Duration, isOverdue bool)
+	// GetMinFreshHeight returns the height below which a read at moment could miss blocks that this company has not heard of.
+	GetMinFreshHeight(moment time.Time) uint64
+	// GetIsolationHeight returns wire.Announcement.MinFreshHeight.
+	GetIsolationHeight() uint64
 	// NoteReadDemand notes that an orderer has a read of this log to order.
 	NoteReadDemand()
 	// DemandNextBlock notes that a dependent waits for this log.

@@ -17,6 +17,8 @@ type singleBlockLog struct {
 	tip *ledger.Header
 }
 
+func (singleBlockLog) GetMinFreshHeight(time.Time) uint64 { return 0 }
+
 func (l singleBlockLog) GetDelivered() *ledger.Header       { return l.tip }
 func (l singleBlockLog) GetHorizon() uint64                 { return l.GetFirstHeight() }
 func (l singleBlockLog) GetFirstHeight() uint64             { return l.tip.Height + 1 }

@@ -17,6 +17,8 @@ const (
 	minLag = 250 * time.Millisecond
 	// An advance shows for advanceLifetime that a lagging cluster still receives blocks.
 	advanceLifetime = 500 * time.Millisecond
+	// A cluster that has not advanced for advanceTimeout has stopped, instead of lagging.
+	advanceTimeout = 5 * time.Second
 	// After a longer gap between a cluster's announcements, the time of an advance is unknown.
 	maxObservationGap = time.Second
 )
@@ -45,6 +47,31 @@ func (t *progressTable) noteAdvance(cluster *clusterProgress, observedAt, now ti
 	cluster.advancedAt = now
 	if cluster.usableHeight <= t.getUsableHeightAt(observedAt.Add(-minLag)) {
 		cluster.laggedAt = now
+	}
+}
+
+// findProgress returns the height of a cluster for which the reads of submitter wait. The time of its last advance is zero if it has stopped.
+func (t *progressTable) findProgress(id ledger.ClusterID, submitter ledger.CompanyID, now time.Time) (height uint64, advancedAt time.Time) {
+	cluster := t.getCluster(id)
+	height, advancedAt, timeout := cluster.usableHeight, cluster.advancedAt, advanceTimeout
+	if t.awaitsExecutors(id, submitter) {
+		height, advancedAt, timeout = cluster.backlog.executedHeight, cluster.backlog.advancedAt, ReleaseTimeout
+	}
+	if timing.GetRemaining(timeout, advancedAt, now) == 0 {
+		return height, time.Time{}
+	}
+	return height, advancedAt
+}
+
+// classifyWait returns the state of a read of submitter that waits for blocker.
+func (t *progressTable) classifyWait(blocker ledger.ClusterID, submitter ledger.CompanyID, now time.Time) ledger.ReadState {
+	switch height, advancedAt := t.findProgress(blocker, submitter, now); {
+	case advancedAt.IsZero() || height < t.getRequiredHeight(now.Add(-ledger.MaxReadLag)):
+		return ledger.ReadStalled
+	case height < t.getRequiredHeight(now.Add(-MaxReadLateness)):
+		return ledger.ReadBehindLongLag
+	default:
+		return ledger.ReadBehindLag
 	}
 }
 

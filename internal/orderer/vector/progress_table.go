@@ -15,7 +15,10 @@ const maxScannedBlockCount = ledger.WindowCheckpoints * ledger.MaxBlocksPerCheck
 // announcement is an orderer's last wire.Announcement.
 type announcement struct {
 	usableHeight, requiredHeight, exchangedHeight uint64
-	receivedAt                                    time.Time
+	// firstBackloggedHeight is zero unless the sender's executors are backlogged.
+	firstBackloggedHeight uint64
+	minFreshHeight        uint64
+	receivedAt            time.Time
 }
 
 type clusterProgress struct {
@@ -26,6 +29,7 @@ type clusterProgress struct {
 	// exchangedHeight is as in wire.Announcement. It never decreases.
 	exchangedHeight uint64
 	pace
+	backlog executorBacklog
 }
 
 type memberProgress struct {
@@ -110,6 +114,7 @@ func (t *progressTable) setAnnouncement(from ledger.NodeID, received announcemen
 	if cluster.usableHeight > previousHeight {
 		t.noteAdvance(cluster, observedAt, received.receivedAt)
 	}
+	cluster.updateBacklog(t.parameters.OrdererFaults, received.receivedAt)
 	if isBroadcast && from.Cluster().Company == t.self.Cluster().Company {
 		t.broadcasts.setAnnouncement(from, received, t.parameters.OrdererFaults)
 	}
@@ -139,7 +144,15 @@ func (t *progressTable) updateOwnAnnouncement(now time.Time, isBroadcast bool) a
 	cluster, answeredHeight := t.getCluster(t.self.Cluster()), t.log.GetAnsweredHeight()
 	cluster.exchangedHeight = max(cluster.exchangedHeight, answeredHeight)
 	exchangedHeight := max(t.broadcasts.clusters[t.self.Cluster().Shard].exchangedHeight, answeredHeight)
-	own := announcement{t.usable.Height, t.getRequiredHeight(now.Add(-requiredAge)), exchangedHeight, now}
+	own := announcement{
+		usableHeight: t.usable.Height, exchangedHeight: exchangedHeight, minFreshHeight: t.log.GetIsolationHeight(), receivedAt: now,
+		requiredHeight: max(t.getRequiredHeight(now.Add(-requiredAge)), t.log.GetMinFreshHeight(now.Add(-requiredAge))),
+	}
+	if lag, isOverdue := t.log.MeasureExecutionLag(); isOverdue {
+		own.firstBackloggedHeight = answeredHeight + 1
+	} else if lag > 0 {
+		own.firstBackloggedHeight = max(answeredHeight, t.getUsableHeightAt(now.Add(-lag))) + 1
+	}
 	t.setAnnouncement(t.self, own, isBroadcast)
 	return own
 }
@@ -178,6 +191,20 @@ func (t *progressTable) findExecutableHeight(id ledger.ClusterID) uint64 {
 
 func (t *progressTable) mayHaveCrossSection(height uint64) bool {
 	return height < t.log.GetFirstHeight() || t.log.GetHeader(height).Sections[t.parameters.ShardCount].TransactionCount > 0
+}
+
+// exceedsMaxHeights reports whether the vector of the usable block at height has an entry above maxHeights.
+func (t *progressTable) exceedsMaxHeights(height uint64, maxHeights map[ledger.CollectionID]uint64) bool {
+	if len(t.usable.Dependencies) == 0 || height < t.getFirstHeight() {
+		return false
+	}
+	header := t.log.GetHeader(height)
+	for index, id := range header.Dependencies {
+		if maxHeight, found := maxHeights[id]; found && header.DependencyHeights[index] > maxHeight {
+			return true
+		}
+	}
+	return false
 }
 
 // findSlowestCluster returns the cluster of company with the lowest announced height.

@@ -2,7 +2,9 @@ package vector
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"sort"
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
@@ -47,9 +49,33 @@ func (g *ReadGate) NewRead(dependency ledger.CollectionID, batch *ledger.BatchSu
 
 // FindExecutableRange returns the heights at which read is fresh and executable for a quorum of members that includes
 // its submitter. If there is none, ReaderLog.HandleReadProgress follows the next announcement.
-func (g *ReadGate) FindExecutableRange(read ledger.DependencyRead) (executable ledger.HeightRange, found bool) {
+func (g *ReadGate) FindExecutableRange(read ledger.DependencyRead) (ledger.HeightRange, ledger.ReadState) {
 	executable, blocker := g.evaluateRead(read, true)
-	return executable, blocker == nil
+	if blocker == nil {
+		return executable, ledger.ReadExecutable
+	}
+	if table := g.findTable(read.Dependency); table != nil {
+		return ledger.HeightRange{}, table.classifyWait(*blocker, read.Submitter, g.env.Now())
+	}
+	return ledger.HeightRange{}, ledger.ReadStalled
+}
+
+// LimitRange returns the heights of executable at which a read of a known dependency raises no entry above maxHeights.
+func (g *ReadGate) LimitRange(
+	dependency ledger.CollectionID, executable ledger.HeightRange, maxHeights map[ledger.CollectionID]uint64,
+) (limited ledger.HeightRange, found bool) {
+	if maxHeight, isLimited := maxHeights[dependency]; isLimited {
+		executable.High = min(executable.High, maxHeight)
+	}
+	if executable.Low > executable.High {
+		return ledger.HeightRange{}, false
+	}
+	// Closure raises the entries of the collections that dependency has read. Its vectors are monotonic.
+	table := g.findTable(dependency)
+	count := sort.Search(int(executable.High-executable.Low)+1, func(offset int) bool {
+		return table.exceedsMaxHeights(executable.Low+uint64(offset), maxHeights)
+	})
+	return ledger.HeightRange{Low: executable.Low, High: executable.Low + uint64(count) - 1}, count > 0
 }
 
 // GetFreshHeight returns the lowest height of dependency that this voter now accepts.
@@ -65,7 +91,7 @@ func (g *ReadGate) ListFreshHeights(dependency ledger.CollectionID) map[ledger.C
 	}
 	table.updateOwnAnnouncement(g.env.Now(), false)
 	for _, company := range g.log.GetCommittee().Members {
-		if accepted, isKnown := g.findAcceptedRange(table, company); isKnown {
+		if accepted, isKnown := g.findAcceptedRange(table, company); isKnown && accepted.Low < math.MaxUint64 {
 			heights[company] = accepted.Low
 		}
 	}
@@ -103,8 +129,9 @@ func (g *ReadGate) evaluateRead(read ledger.DependencyRead, allowsLookahead bool
 		table.addWaitingGate(g)
 		return ledger.HeightRange{}, new(g.self.Cluster())
 	}
+	requestedHeight := max(read.MinHeight, min(own.requiredHeight, own.usableHeight), g.findJoinHeight(table))
 	for _, company := range g.log.GetCommittee().Members {
-		g.requestAnnouncements(g.collection, table, company, max(read.MinHeight, own.requiredHeight, g.findJoinHeight(table)), allowsLookahead)
+		g.requestAnnouncements(g.collection, table, company, requestedHeight, allowsLookahead)
 	}
 	if executable, blocker = g.findQuorumRange(table, read, false); blocker == nil {
 		return executable, nil
@@ -182,7 +209,7 @@ func (g *ReadGate) findMemberRange(table *progressTable, company ledger.CompanyI
 	if fixedHeight, isFixed := read.FreshHeights[company]; isFixed {
 		freshHeight = min(freshHeight, max(fixedHeight, read.ParentHeight))
 	}
-	limits.Low = max(freshHeight, read.MinHeight, g.findJoinHeight(table))
+	limits.Low = max(freshHeight, read.MinHeight, g.findJoinHeight(table), table.log.GetMinFreshHeight(g.env.Now().Add(-requiredAge)))
 	isLate = isLate && table.willExecute(company, limits.Low, g.env.Now())
 	for shard := range g.directory.ShardCount {
 		cluster := ledger.ClusterID{Company: company, Shard: shard}
@@ -194,6 +221,12 @@ func (g *ReadGate) findMemberRange(table *progressTable, company ledger.CompanyI
 			limits.High, limits.limiter = height, cluster
 			if height < table.getCluster(cluster).usableHeight {
 				limits.limiter = table.findSlowestCluster(company)
+			}
+		}
+		// Another member's executors are not awaited, or their outage would stop the reads of every member.
+		if company == read.Submitter {
+			if height := table.findPromptHeight(cluster, g.env.Now()); height < limits.High {
+				limits.High, limits.limiter = height, cluster
 			}
 		}
 		if limits.Low <= limits.High && !g.canExecuteNamedBlocks(table, cluster, limits.High) {

@@ -109,6 +109,7 @@ func (all Frontiers) CheckVector(
 	if !header.HasVector() || !parent.HasVector() {
 		return fmt.Errorf("vector of block %d or of its parent is unknown", header.Height)
 	}
+	var deferral error
 	for _, id := range reads {
 		freshHeight := all.GetFreshHeight(id, receivedAt)
 		if arrivalHeight, found := arrivalHeights[id]; found && header.GetRules().MeasuresFreshnessAtArrival {
@@ -125,6 +126,8 @@ func (all Frontiers) CheckVector(
 			return fmt.Errorf("block %d reads %s, which is closed to its members", header.Height, all[id].collection.Name)
 		case header.DependencyHeights[index] < max(freshHeight, all[id].findJoinHeight(all.listMembers(header))):
 			return fmt.Errorf("block %d reads a stale position of %s", header.Height, all[id].collection.Name)
+		case header.DependencyHeights[index] < all[id].log.GetMinFreshHeight(receivedAt.Add(-FreshnessBound)):
+			deferral = consensus.ErrDeferred // An honest leader may not know of this company's isolation yet.
 		}
 	}
 	namedHeaders, err := all.checkChangedEntries(header, parent)
@@ -138,7 +141,7 @@ func (all Frontiers) CheckVector(
 			return fmt.Errorf("block %d raises its position of %s, which neither a read nor closure requires", header.Height, all[id].collection.Name)
 		}
 	}
-	return nil
+	return deferral
 }
 
 func isNamedByAny(headers []*ledger.Header, id ledger.CollectionID, height uint64) bool {

@@ -17,8 +17,6 @@ const (
 	probeLifetime = 5 * time.Second
 	// probeEvaluationPeriod bounds the cost of a blocked probe, for which every orderer of every member sends announcements.
 	probeEvaluationPeriod = 20 * time.Millisecond
-	// A cluster that has not advanced for advanceTimeout has stopped, instead of lagging.
-	advanceTimeout = 5 * time.Second
 )
 
 // stallProbe tells an origin whether its overdue batch waits for a dependency. The origin then forms no further batch
@@ -114,8 +112,8 @@ func (g *ReadGate) isOnlyLagging(probe *stallProbe) bool {
 	if table == nil || timing.GetRemaining(probe.lagTimeout, probe.orderedAt, now) == 0 {
 		return false
 	}
-	advancedAt := table.getCluster(*probe.blocker).advancedAt
-	return advancedAt.After(probe.changedAt) && timing.GetRemaining(advanceTimeout, advancedAt, now) > 0
+	_, advancedAt := table.findProgress(*probe.blocker, probe.read.Submitter, now)
+	return advancedAt.After(probe.changedAt)
 }
 
 // DescribeStall says what the reads of this orderer's clients wait for, or returns "".
@@ -123,8 +121,12 @@ func (g *ReadGate) DescribeStall() string {
 	for _, probe := range g.probes {
 		if probe.blocker != nil && timing.GetRemaining(probeLifetime, probe.usedAt, g.env.Now()) > 0 {
 			name := g.directory.FormatCollectionName(probe.read.Dependency)
-			return fmt.Sprintf("the orderers of %s's shard %d to deliver the latest blocks of %s, which only the reads of %s need",
-				g.directory.FormatCompanyName(probe.blocker.Company), probe.blocker.Shard, name, name)
+			role, action := "orderers", "deliver"
+			if table := g.findTable(probe.read.Dependency); table != nil && table.awaitsExecutors(*probe.blocker, probe.read.Submitter) {
+				role, action = "executors", "execute"
+			}
+			return fmt.Sprintf("the %s of %s's shard %d to %s the latest blocks of %s, which only the reads of %s need",
+				role, g.directory.FormatCompanyName(probe.blocker.Company), probe.blocker.Shard, action, name, name)
 		}
 	}
 	return ""

@@ -62,18 +62,26 @@ func (m outageModel) canWrite(cluster ledger.ClusterID, collection *ledger.Colle
 	return m.isRunning(company, cluster.Shard) && m.canOrder(collection) && m.hasSeat(company, collection) && m.canExecute(company, collection)
 }
 
-// canRead needs no seat of source.
+// canRead needs no particular seat of source.
 func (m outageModel) canRead(cluster ledger.ClusterID, collection, source *ledger.Collection) bool {
 	isReady := func(company ledger.CompanyID) bool {
-		return m.canExecute(company, source) || !m.isRunning(company, cluster.Shard)
+		return m.knowsLatestBlock(company, source) && (m.canExecute(company, source) || !m.isRunning(company, cluster.Shard))
 	}
 	return m.canWrite(cluster, collection) && isReady(cluster.Company) && m.hasQuorum(collection, isReady)
 }
 
-// mayReadOldPosition holds if a quorum has lost its seats of source. Only a read makes it fetch the later blocks.
-func (m outageModel) mayReadOldPosition(company ledger.CompanyID, collection, source *ledger.Collection) bool {
-	lacksSeat := func(company ledger.CompanyID) bool { return !m.hasSeat(company, source) }
-	return m.canOrder(source) && lacksSeat(company) && m.hasQuorum(collection, lacksSeat)
+// knowsLatestBlock is false if company cannot tell the stopped seats of source from ones that commit without it.
+func (m outageModel) knowsLatestBlock(company ledger.CompanyID, source *ledger.Collection) bool {
+	stoppedCount := 0
+	for _, seat := range source.Committee {
+		if seat.Company != company && !m.hasSeat(seat.Company, source) {
+			stoppedCount++
+		}
+	}
+	if m.hasSeat(company, source) {
+		return 3*stoppedCount <= 2*len(source.Committee)
+	}
+	return stoppedCount < len(source.Committee)-1
 }
 
 func (m outageModel) listWritingClusters(collection *ledger.Collection) (clusters []ledger.ClusterID) {
@@ -132,8 +140,9 @@ func (s *scenario) checkOutage(model outageModel, hasCrossSection bool) {
 		tips[collection.ID] = s.getTip(collection)
 	}
 
-	s.checkReadsDuringOutage(model, tips, true)
-	s.checkReadsDuringOutage(model, tips, false)
+	for range 2 { // The first round starts the standbys.
+		s.checkReadsDuringOutage(model, tips)
+	}
 	for _, write := range s.submitPossibleWrites(model) {
 		latency := s.awaitReceipt(write)
 		s.requireTrue(latency < maxFaultFreeLatency, "a write in %s took %v", write.Entry.Collection, latency)
@@ -153,7 +162,7 @@ func (s *scenario) submitPossibleWrites(model outageModel) (writes []*sim.Transa
 }
 
 // checkReadsDuringOutage makes each cluster read each dependency of the collections that it can write.
-func (s *scenario) checkReadsDuringOutage(model outageModel, tips map[ledger.CollectionID]*ledger.Header, isFirstRound bool) {
+func (s *scenario) checkReadsDuringOutage(model outageModel, tips map[ledger.CollectionID]*ledger.Header) {
 	var checks []func()
 	for _, collection := range s.Collections {
 		for _, source := range s.Collections {
@@ -162,14 +171,10 @@ func (s *scenario) checkReadsDuringOutage(model outageModel, tips map[ledger.Col
 			}
 			for _, cluster := range model.listWritingClusters(collection) {
 				read := s.submitShardRead(cluster.Company, collection, source, cluster.Shard)
-				mayBeOld := isFirstRound && model.mayReadOldPosition(cluster.Company, collection, source)
-				if mayBeOld && !model.canRead(cluster, collection, source) {
-					continue // It waits only if the fetch of the cross section ends first.
-				}
 				checks = append(checks, func() {
 					name, isExpected := fmt.Sprintf("the read of %s in %s by %v", source.Name, collection.Name, cluster), model.canRead(cluster, collection, source)
 					s.requireTrue(isExpected == (read.Receipt != nil), "%s has a receipt: %v, expected %v", name, !isExpected, isExpected)
-					s.requireTrue(!isExpected || mayBeOld || *read.Entry.SourcePosition >= tips[source.ID].GetLastPosition(), "%s is stale", name)
+					s.requireTrue(!isExpected || *read.Entry.SourcePosition >= tips[source.ID].GetLastPosition(), "%s is stale", name)
 				})
 			}
 		}

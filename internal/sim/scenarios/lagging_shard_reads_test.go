@@ -21,13 +21,18 @@ type lagLoad struct {
 	lagging            ledger.ClusterID
 	writes             []*sim.Transaction
 	isStopped          bool
+	// otherSource is what the other shards read. lagOverride, unless it is zero, is the result of measureLag.
+	otherSource *ledger.Collection
+	lagOverride time.Duration
+	// extraWriteDelay is what a write may take beyond its latency without a fault.
+	extraWriteDelay time.Duration
 }
 
 const lagWriteInterval = 100 * time.Millisecond
 
 // startLagLoad delays the messages from senders to the orderers of lagging, and runs until that lag has built up.
 func (s *scenario) startLagLoad(dependency, reader *ledger.Collection, lagging ledger.ClusterID, lag time.Duration, senders ...ledger.ClusterID) *lagLoad {
-	l := &lagLoad{scenario: s, dependency: dependency, reader: reader, lagging: lagging}
+	l := &lagLoad{scenario: s, dependency: dependency, reader: reader, lagging: lagging, otherSource: dependency}
 	s.startNodes()
 	for _, sender := range senders {
 		for _, from := range s.Parameters.ListOrderers(sender) {
@@ -36,16 +41,18 @@ func (s *scenario) startLagLoad(dependency, reader *ledger.Collection, lagging l
 			}
 		}
 	}
-	var writeNext func()
-	writeNext = func() {
-		if !l.isStopped {
-			l.writes = append(l.writes, s.submitAdd(dependency.Committee[len(dependency.Committee)-1].Company, dependency, lagging.Shard))
-			s.Network.Schedule(lagWriteInterval, writeNext)
-		}
-	}
-	writeNext()
+	l.repeatUntilStopped(lagWriteInterval, func() {
+		l.writes = append(l.writes, s.submitAdd(dependency.Committee[len(dependency.Committee)-1].Company, dependency, lagging.Shard))
+	})
 	s.runFor(2*lag + 2*time.Second)
 	return l
+}
+
+func (l *lagLoad) repeatUntilStopped(interval time.Duration, submit func()) {
+	if !l.isStopped {
+		submit()
+		l.Network.Schedule(interval, func() { l.repeatUntilStopped(interval, submit) })
+	}
 }
 
 func newLaggingShardLoad(t *testing.T, format ledger.Format, lag time.Duration) *lagLoad {
@@ -59,6 +66,9 @@ func newLaggingShardLoad(t *testing.T, format ledger.Format, lag time.Duration) 
 // measureLag returns the age of the first block of the dependency that the lagging cluster lacks.
 // That can exceed the link's delay, since a follower fetches missing blocks in rounds.
 func (l *lagLoad) measureLag() time.Duration {
+	if l.lagOverride > 0 {
+		return l.lagOverride
+	}
 	height := l.getStatus(l.lagging.Orderer(0), l.dependency).Height
 	if height >= l.getTip(l.dependency).Height {
 		return 0
@@ -71,7 +81,7 @@ func (l *lagLoad) measureLag() time.Duration {
 func (l *lagLoad) checkLatencies(shard int, isWriteDelayed bool, otherShards ...int) error {
 	const period, readCount, timeout, overhead = 250 * time.Millisecond, 8, 40 * time.Second, 1500 * time.Millisecond
 	complaintCount := l.countComplaints(l.reader)
-	var reads, writes []*sim.Transaction
+	var reads, otherReads, writes []*sim.Transaction
 	var lag time.Duration
 	for step := 0; step < readCount || slices.ContainsFunc(reads, func(read *sim.Transaction) bool { return read.Receipt == nil }); step++ {
 		if step < readCount {
@@ -80,7 +90,7 @@ func (l *lagLoad) checkLatencies(shard int, isWriteDelayed bool, otherShards ...
 			return fmt.Errorf("a read has no receipt after %v, at a lag of up to %v", timeout, lag)
 		}
 		for _, other := range otherShards {
-			l.submitShardRead(1, l.reader, l.dependency, other)
+			otherReads = append(otherReads, l.submitShardRead(1, l.reader, l.otherSource, other))
 		}
 		writes = append(writes, l.submitAdd(1, l.reader, shard))
 		l.runFor(period)
@@ -96,7 +106,11 @@ func (l *lagLoad) checkLatencies(shard int, isWriteDelayed bool, otherShards ...
 		}
 	}
 	slices.Sort(latencies)
-	writeLatency, maxWriteLatency := l.awaitMaxLatency(writes), maxFaultFreeLatency
+	if len(otherReads) > 0 {
+		latency := l.awaitMaxLatency(otherReads)
+		l.requireTrue(latency <= 2*(lag+overhead), "a read of another shard took %v, at a lag of up to %v", latency, lag)
+	}
+	writeLatency, maxWriteLatency := l.awaitMaxLatency(writes), maxFaultFreeLatency+l.extraWriteDelay
 	if isWriteDelayed {
 		maxWriteLatency = lag + overhead
 	}
@@ -150,10 +164,67 @@ func TestReadWaitsForLagOfMember(t *testing.T) {
 	require.NoError(t, l.checkLatencies(pair.Committee[0].Shard, false))
 }
 
-func TestKnownBugReadsOfOtherShardsStarveShardWithLongLag(t *testing.T) {
+// The other shard's reads would raise the dependency's entry faster than the lagging shard reaches it.
+func TestReadsOfOtherShardsDoNotStarveShardWithLongLag(t *testing.T) {
 	t.Parallel()
 	l := newLaggingShardLoad(t, ledger.Format4, 7*time.Second)
-	require.ExpectFailure(t, l.checkLatencies(l.lagging.Shard, true, (l.lagging.Shard+1)%3), "a read has no receipt")
+	require.NoError(t, l.checkLatencies(l.lagging.Shard, false, (l.lagging.Shard+1)%3))
+}
+
+// The other shard reads only a+b, whose own reads raise the entry of a+b+c.
+func TestClosureOfOtherReadsDoesNotStarveShardWithLongLag(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, newSpeedTopology(4, "a+b+c", "a+b", "a"))
+	all, pair, private := s.FindCollection("a+b+c"), s.FindCollection("a+b"), s.FindCollection("a")
+	l := s.startLagLoad(all, private, s.findClusterWithoutSeat(all, pair, private), 7*time.Second, all.Committee[0])
+	l.otherSource = pair
+	l.repeatUntilStopped(500*time.Millisecond, func() { s.submitShardRead(2, pair, all, pair.Committee[0].Shard) })
+	require.NoError(t, l.checkLatencies(l.lagging.Shard, false, private.Committee[0].Shard))
+}
+
+// Without pacing, the reading collection commits ledger.BatchLifetimeBlocks blocks within the lag.
+func TestReadOfLaggingShardOutlivesBlocksOfBusyCollection(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	l := newLaggingShardLoad(t, ledger.Format4, 8*time.Second)
+	l.Network.DefaultConditions, l.Network.MaxJobDelay = simnet.Conditions{MinDelay: 50 * time.Microsecond, MaxDelay: 100 * time.Microsecond}, 100*time.Microsecond
+	l.repeatUntilStopped(4*time.Millisecond, func() { l.submitAdd(1, l.reader, l.reader.Committee[0].Shard) })
+	l.runFor(time.Second)
+	l.extraWriteDelay = 70 * time.Millisecond // The leader paces its blocks.
+	blockRate := l.getTip(l.reader).Height
+	l.requireTrue(8*blockRate > ledger.BatchLifetimeBlocks, "the collection commits only %d blocks per second", blockRate)
+	require.NoError(t, l.checkLatencies(l.lagging.Shard, false))
+}
+
+// The executor of one shard gets the dependency's blocks 7 s after its orderers, and those of the reading collection at once.
+func TestReadWaitsForLagOfExecutorsAndDelaysNoWrite(t *testing.T) {
+	t.Parallel()
+	const lag = 7 * time.Second
+	s := newScenario(t, 0, newSpeedTopology(2, "a+b", "a"))
+	shared, private := s.FindCollection("a+b"), s.FindCollection("a")
+	l := s.startLagLoad(shared, private, s.findClusterWithoutSeat(private), 0)
+	l.lagOverride, l.extraWriteDelay = lag, 200*time.Millisecond // The orderers estimate the lag from earlier releases.
+	delayedCounts := map[string]int{}
+	s.Network.OnDeliver = func(from, to *simnet.Host, message *wire.Message) bool {
+		if to.GetID() != l.lagging.Executor(0) || message.Collection != uint64(shared.ID) || from.GetID().Role() != ledger.RoleFilter {
+			return true
+		}
+		encoded := string(wire.Encode(message))
+		if delayedCounts[encoded] > 0 {
+			delayedCounts[encoded]--
+			return true
+		}
+		delayed := &wire.Message{}
+		require.NoError(t, delayed.UnmarshalVT([]byte(encoded)))
+		s.Network.Schedule(lag, func() {
+			delayedCounts[encoded]++
+			from.GetEnv().Send(delayed, to.GetID())
+		})
+		return l.isStopped
+	}
+	l.repeatUntilStopped(lagWriteInterval, func() { s.submitAdd(1, shared, l.lagging.Shard) })
+	s.runFor(3 * lag)
+	require.NoError(t, l.checkLatencies(l.lagging.Shard, false))
 }
 
 // The shard has read at every block of the dependency, and then gets no further one.

@@ -9,7 +9,6 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
-	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -81,27 +80,6 @@ func TestStalledReadsLeaveRoomForOtherTransactions(t *testing.T) {
 		s.runFor(2 * time.Second)
 	}
 	require.NoError(t, s.checkWriteLatency(1, private, cluster.Shard, time.Second))
-}
-
-// Company a reaches no other member. A read in its private collection cannot learn that b has a later receipt.
-func TestKnownBugIsolatedMemberReadsStalePosition(t *testing.T) {
-	t.Parallel()
-	s := newScenario(t, 0, sim.NewTopology(1, 1, 0, 0, "a+b+c+d", "a"))
-	shared, private := s.FindCollection("a+b+c+d"), s.FindCollection("a")
-	s.startNodes()
-	s.awaitReceipt(s.submitAdd(2, shared, 0))
-	isolated, others := s.splitOrderers(1)
-	s.Network.Partition(isolated, others, simnet.PartitionNoticed)
-	write := s.submitAdd(2, shared, 0)
-	s.awaitReceipt(write)
-	s.runFor(time.Minute)
-	read := s.submitCopy(1, private, shared)
-	s.runFor(5 * time.Second)
-	var violation error
-	if read.Receipt != nil && *read.Entry.SourcePosition < write.Receipt.Position {
-		violation = fmt.Errorf("the read has position %d, a minute after the receipt of position %d", *read.Entry.SourcePosition, write.Receipt.Position)
-	}
-	require.ExpectFailure(t, violation, "the read has position 1")
 }
 
 // All disks of the cluster without the seat return to an earlier state, which exceeds the fault bounds.

@@ -1,6 +1,6 @@
 # A shard with a constant lag starves dependency reads
 
-**Fixed, except for a lag above 5 s beside other shards' reads or in format 3.** Found while looking for the cause of [the collapse under `dependency-reads`](../../separate-machines-latency.md#open-problems), by a model-written review and in the simulator.
+**Fixed for a lag of up to 50 s, and in format 3 of up to 5 s.** Found while looking for the cause of [the collapse under `dependency-reads`](../../separate-machines-latency.md#open-problems), by a model-written review and in the simulator.
 
 **Symptom.** A shard gets every block of a dependency, but late. Its reads then wait until the writes to that dependency end. One run of each delay, with a write every 100 ms for 10 s after the read:
 
@@ -43,7 +43,7 @@ of `all` gave 339 samples in 25 s. Neither was saturated, so these shares are on
 postponed entry, and that computes the leader timeout and the block interval again. The rechecks of reads also compute the timeout for each entry. Once orderers request a block interval,
 each such computation scans the requests of every cluster of every member: 2.4 to 3.3 µs with 128 requests, in three runs of a microbenchmark. As an estimate, 600 urgent batches per second over 300 postponed entries
 would take half a core.
-The timeout is now computed once for each scan, and a probe is evaluated at most every 20 ms. No test shows that either saturated the voter, so the collapse stays open.
+The timeout is now computed once for each scan, and a probe is evaluated at most every 20 ms. Neither was the main cause of [the collapse](../stalled-reads/waiting-reads-keep-voters-overloaded.md).
 
 **Fix.** In format 4, a voter measures freshness at the arrival of a batch, so the bound of a waiting read stays fixed. The leader relies on that only after it has offered the batch to every voter.
 A vector has one entry per dependency, so another shard's read can still raise it. The leader then orders the read at once if the shard's lag is steady and at most 5 s, as it does in format 3.
@@ -58,12 +58,26 @@ An origin no longer rejects reads while the cluster that they wait for advances.
 | Format 4, reads on every shard | 4.5 s | 3.3 to 5.0 s | Up to 4.5 s |
 | Format 3 | 4.5 s | 3.0 to 5.9 s | Up to 4.7 s |
 
-**Rejected on paper.** Late execution without a limit stops a private shard for the whole lag. Holding back the other shards' reads spreads one cluster's lag to all, and lets a faulty member slow them.
+**A lag above 5 s** still starved a shard while other shards read the dependency. Positions never decrease, and a shard executes in order. Either the lagging shard's read starves, or its
+later transactions wait, or the other shards' reads do. Only the last keeps the promise that a dependency delays just the transactions that read it. The leader therefore raises no entry above the bound of such a read,
+also not through another dependency's vector. The other voters apply a lower limit, and so do not blame it. In a busy collection the waiting batch also expired, after 1,024 blocks,
+so the leader now paces its blocks at 65 ms once a quarter of those have passed. One simulator run of each:
+
+| Case, in format 4 | Longest lag | Reads | The shard's plain writes |
+|---|---|---|---|
+| Another shard reads the dependency | 8.5 s | 7.5 to 9.2 s | 14 ms |
+| Another shard reads a collection that reads it | 8.5 s | 7.5 to 9.2 s | 15 ms |
+| A write every 4 ms in the reading collection | 9.3 s | 8.5 to 9.9 s | 66 ms |
+| The executors lag, instead of the orderers | 7 s | 7.7 to 8.8 s | 51 ms |
+
+**Rejected on paper.** Late execution without a limit stops a private shard for the whole lag. Withholding the other reads at every lag would make a short overload offer all of their batches to every voter.
 Pacing the dependency lets one member throttle all.
 
 **Failed attempt.** Executing late whenever the entry exceeded the read's arrival height delayed writes by the lag, because the shard's own earlier reads raise it too. The entry must also exceed the shard's height.
 
 **Cost.** A read that waits returns a position as old as its wait. A shard that stops receiving the dependency just after a late read stalls until it resumes.
+While a cluster that lags by 5 to 50 s has reads, all of that collection's reads of the dependency wait about as long, also those of other members.
 
 **Tests.** `TestReadWaitsForLagOfShardAndDelaysNoWrite`, `TestLaggingShardExecutesReadLate`, `TestReadWaitsForLagOfMember`, `TestShardThatStopsReceivingDependencyGetsNoLateRead`,
-`TestReadMustBeFreshAtArrivalOfEveryBatch` and `TestUrgentBatchComputesTimeoutOncePerScan`. `TestKnownBugReadsOfOtherShardsStarveShardWithLongLag` shows what remains.
+`TestReadMustBeFreshAtArrivalOfEveryBatch`, `TestUrgentBatchComputesTimeoutOncePerScan`, `TestReadsOfOtherShardsDoNotStarveShardWithLongLag`,
+`TestClosureOfOtherReadsDoesNotStarveShardWithLongLag` and `TestReadOfLaggingShardOutlivesBlocksOfBusyCollection`.

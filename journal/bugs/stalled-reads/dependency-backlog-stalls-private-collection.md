@@ -6,9 +6,14 @@
 
 **Cause.** Orderers take a height for executable once they have delivered it, however far the executors lag. Blocks execute in order, so the read holds up every later one.
 
-**Fix.** An origin rejects a read with `minimum_not_reached` while its cluster has owed a release of the dependency for over 5 s. The SDK retries. That protects only the origin's own cluster: a partner's
-read in a shared collection, or a cross-shard read, can still wait in the log.
+**First fix.** An origin rejected a read while its cluster had owed a release of the dependency for over 5 s. That missed a cross-shard read from another cluster. Under a constant lag
+it also failed both ways: it rejected every read while a release was that old, and admitted reads after each release, which then delayed the shard's writes by the whole lag.
 
-**Cost.** Reads of a dependency end while its executors stay over 5 s behind.
+**Fix.** Orderers announce how far backlogged executors have come, and the leader treats them as [a cluster that lags](../coupled-progress/lagging-shard-starves-reads.md). Only the submitter's company counts.
 
-**Test.** `TestReadOfBackloggedDependencyDelaysNoWrite`.
+**Failed attempt.** Announcing a backlog only while a release was overdue still delayed writes by 7.5 s at a lag of 7 s. Admission stops a cluster's own submissions during a lag, so after each release
+none is owed. An orderer now keeps the latency of the last release for 15 s, if that block was delivered after an earlier late release.
+
+**Cost.** Reads wait for the executors' lag. In format 3 they wait until it falls below 5 s. Without releases for the cluster's own clients, a lag shows only at timed checkpoints.
+
+**Tests.** `TestReadOfBackloggedDependencyDelaysNoWrite`, `TestReadWaitsForLagOfExecutorsAndDelaysNoWrite` and `TestReadBehindOverdueReleaseWaitsOutsideLog`.

@@ -1,0 +1,120 @@
+package scenarios
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/sim/simnet"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// isolateCompany cuts company a off, and returns a write of b to shared that has a receipt.
+func (s *scenario) isolateCompany(shared *ledger.Collection, shard int) *sim.Transaction {
+	s.awaitReceipt(s.submitAdd(2, shared, shard))
+	s.runFor(time.Second)
+	isolated, others := s.splitOrderers(1)
+	s.Network.Partition(isolated, others, simnet.PartitionNoticed)
+	write := s.submitAdd(2, shared, shard)
+	s.awaitReceipt(write)
+	return write
+}
+
+// Company a reaches no other member, and cannot learn that b has a later receipt. With two shards, another cluster votes on its private collection.
+func TestIsolatedMemberReadsNoStalePosition(t *testing.T) {
+	for shardCount := 1; shardCount <= 2; shardCount++ {
+		for _, format := range []ledger.Format{ledger.Format3, ledger.Format4} {
+			for _, restartsCompany := range []bool{false, true} {
+				t.Run(fmt.Sprintf("shards=%d format=%d restart=%v", shardCount, format, restartsCompany), func(t *testing.T) {
+					t.Parallel()
+					topology := sim.NewTopology(shardCount, 1, 0, 0, "a+b+c+d", "a")
+					topology.Format = format
+					runSeed(t, 0, topology, func(s *scenario) { s.checkReadDuringIsolation(restartsCompany) })
+				})
+			}
+		}
+	}
+}
+
+func (s *scenario) checkReadDuringIsolation(restartsCompany bool) {
+	shared, private := s.FindCollection("a+b+c+d"), s.FindCollection("a")
+	shard := private.Committee[0].Shard
+	s.requireTrue(s.Parameters.ShardCount == 1 || shared.Committee[0] != private.Committee[0], "one cluster has both seats")
+	s.startNodes()
+	write := s.isolateCompany(shared, shard)
+	s.runFor(time.Minute)
+	if restartsCompany {
+		for _, n := range s.ListNodes(func(n *sim.Node) bool { return n.ID.Cluster().Company == 1 }) {
+			n.Crash(sim.KillProcess)
+			n.Restart()
+		}
+		s.awaitReceipt(s.submitAdd(1, private, shard))
+	}
+	read := s.submitShardRead(1, private, shared, shard)
+	s.requireOnlyReadWaits(read, 1, private, shard)
+	s.Network.Heal()
+	s.requireReadSeesWrite(read, write)
+}
+
+// The faulty leader of a's private collection notices no partition, and ignores the other voters' bounds.
+func TestVotersOfIsolatedMemberAcceptNoStaleRead(t *testing.T) {
+	runSeed(t, 0, sim.NewTopology(1, 1, 0, 0, "a+b+c+d", "a"), func(s *scenario) {
+		shared, private := s.FindCollection("a+b+c+d"), s.FindCollection("a")
+		leader := s.getLeader(private, 1)
+		z := s.makeFaulty(leader)
+		s.startNodes()
+		z.OnReceive = func(_ ledger.NodeID, message *wire.Message) bool {
+			for _, each := range message.GetAnnouncements().GetAnnouncements() {
+				each.RequiredHeight = 0
+			}
+			return true
+		}
+		s.awaitReceipt(s.submitAdd(2, shared, 0))
+		isolated, others := s.splitOrderers(1)
+		s.Network.Partition([]*simnet.Host{s.GetNode(leader).Host}, others, simnet.PartitionSilent)
+		s.Network.Partition(slices.DeleteFunc(isolated, func(h *simnet.Host) bool { return h.GetID() == leader }), others, simnet.PartitionNoticed)
+		write := s.submitAdd(2, shared, 0)
+		s.awaitReceipt(write)
+		proposals := s.recordProposals(private)
+		read := s.submitCopy(1, private, shared)
+		s.runFor(5 * time.Second)
+		s.requireTrue(len(*proposals) > 0 && (*proposals)[0].CountTransactions() == 1, "Z has not proposed the read")
+		s.Network.Heal()
+		s.requireReadSeesWrite(read, write)
+	})
+}
+
+// The cluster that votes on a's private collection loses only its links to a's seat of the dependency, which keeps committing.
+func TestClusterWithoutItsSeatReadsNoStalePosition(t *testing.T) {
+	for _, name := range []string{"a+b", "a+b+c+d"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runSeed(t, 0, sim.NewTopology(2, 1, 0, 0, name, "a"), func(s *scenario) {
+				shared, private := s.FindCollection(name), s.FindCollection("a")
+				reader := private.Committee[0]
+				s.requireTrue(reader != shared.Committee[0], "one cluster has both seats")
+				listHosts := func(cluster ledger.ClusterID) (hosts []*simnet.Host) {
+					for _, id := range s.Parameters.ListOrderers(cluster) {
+						hosts = append(hosts, s.GetNode(id).Host)
+					}
+					return hosts
+				}
+				s.startNodes()
+				s.Network.Partition(listHosts(reader), listHosts(shared.Committee[0]), simnet.PartitionNoticed)
+				for range 2 {
+					var write *sim.Transaction
+					for range 80 {
+						write = s.submitAdd(2, shared, reader.Shard)
+						s.awaitReceipt(write)
+					}
+					s.runFor(2 * time.Second)
+					s.requireReadSeesWrite(s.submitShardRead(1, private, shared, reader.Shard), write)
+				}
+				s.Network.Heal()
+			})
+		})
+	}
+}

@@ -1,0 +1,28 @@
+# Waiting reads keep the voters overloaded
+
+**Found** in [a run on 352 machines](../../separate-machines-latency.md#open-problems), and reproduced on one machine by two model-run tests.
+
+**Symptom.** Once voters lack CPU time, dependency reads stall for a minute or more, leaders change again and again, and the backlog drains only after the load has ended.
+
+**Reproduction.** Four companies with one shard get 300 tx/s for 60 s, 85% of them reads of `all`. From the seventh second, SIGSTOP and SIGCONT limit the voters of three companies to 0.37 times the CPU time that they had used.
+The other test offers `pinegate.json` at 40,000 tx/s to 352 processes on one machine, about six times its capacity.
+
+**Cause.** A voter's work grew with the time for which a read had waited, in two ways.
+
+| Work | Profile |
+|---|---|
+| Each announcement, commit and selection evaluated every waiting batch against all members, and computed the leader timeout for it. The earlier rate limit was per collection, and at least 13 scans per second. Each urgent batch scanned the whole queue too | 37% of all CPU time in the overloaded `pinegate` |
+| A client's signature was verified in the queue of each voter that forwarded the overdue batch, again after each deferral of 5 s, in each proposal, and in each batch of the client's retries | 77% of a limited voter's time, once the first was fixed. In one collection, it verified 21,267 signatures for 2,897 submissions |
+
+No profile exists of the run on 352 machines, so that it had these causes is an inference from the same symptoms.
+
+**Fix.** A scan asks the gate about the oldest waiting read of each dependency, submitter and section. The announcements of one turn of the event loop cause one scan, and urgent batches scan a long queue at a bounded rate.
+A batch has one verification job at a time, and an orderer caches its recent valid submissions.
+
+With only the first fix, `pinegate`'s backlog after 30 s of load drained in 22 to 27 s, against 60 s or more with v0.3.0, in three alternating runs of each.
+
+**Failed attempts.** Limiting only one company's voters, to a tenth for 10 s and then to half, caused no lasting stall in v0.3.0: its origins stop forming batches, so the backlog stays small. The first fix alone did not end the stall of the limited voters.
+
+**Cost.** The cache takes up to about 4 MiB, and one short hash per submission. A client's retries still form further batches, which are ordered and execute as no-ops.
+
+**Tests.** `TestEvaluationsOfReadsDoNotGrowWithBacklog`, `TestUrgentBatchesScanLongQueueAtBoundedRate`, `TestWaitingSubmissionIsVerifiedOnce` and `TestBatchThatEveryVoterForwardsHasOneVerificationJob`.
