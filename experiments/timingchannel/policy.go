@@ -16,11 +16,12 @@ type PolicyName string
 const (
 	NextTick    PolicyName = "next_tick"
 	SizeClasses PolicyName = "size_classes"
+	FixedDelay  PolicyName = "fixed_delay"
 	Budget      PolicyName = "budget"
 )
 
 // Policies lists every release policy.
-var Policies = []PolicyName{NextTick, SizeClasses, Budget}
+var Policies = []PolicyName{NextTick, SizeClasses, FixedDelay, Budget}
 
 // newPolicy returns the policy of a filter in row 0 or 1.
 func (name PolicyName) newPolicy(row int) deadline.Policy {
@@ -31,6 +32,8 @@ func (name PolicyName) newPolicy(row int) deadline.Policy {
 		return deadline.NewScheduler(row, 1, deadline.BitsPerSecond)
 	case SizeClasses:
 		return &sizeClassPolicy{ticks: ticks}
+	case FixedDelay:
+		return fixedDelayPolicy{delay: []time.Duration{176 * time.Millisecond, 144 * time.Millisecond}[row]}
 	case NextTick:
 		return ticks
 	default:
@@ -52,6 +55,23 @@ func (immediatePolicy) PlanDeparture(due deadline.Deadline, _ deadline.Departure
 func (immediatePolicy) NoteTick(_, _ time.Time) {}
 
 func (immediatePolicy) NoteDeparture(*ledger.Statement, deadline.Departure) {}
+
+// fixedDelayPolicy gives every release the product's largest delay. A later one leaves at the next multiple of that delay.
+type fixedDelayPolicy struct {
+	immediatePolicy
+	delay time.Duration
+}
+
+func (p fixedDelayPolicy) PlanDeparture(due deadline.Deadline, previous deadline.Departure, certifiedAt time.Time) deadline.Departure {
+	departure := deadline.Departure{Deadline: due, DueAt: due.AcceptedAt.Add(p.delay).Truncate(filter.TickPeriod)}
+	if previous.SendAt.After(departure.DueAt) {
+		departure.DueAt = previous.SendAt
+	}
+	for departure.SendAt = departure.DueAt; departure.SendAt.Before(certifiedAt); departure.MissCount++ {
+		departure.SendAt = departure.SendAt.Add(p.delay)
+	}
+	return departure
+}
 
 // nextTickPolicy sends a release at the first tick after its certification.
 type nextTickPolicy struct {
