@@ -50,12 +50,12 @@ func (s *scenario) requireReadSeesWrite(read, write *sim.Transaction) {
 	s.requireTrue(*read.Entry.SourcePosition >= write.Receipt.Position, "read at position %d, expected %d", *read.Entry.SourcePosition, write.Receipt.Position)
 }
 
-// requireOnlyReadWaits runs 8 s, which outlasts the deferral of a batch, with writes of company on shard of collection.
-func (s *scenario) requireOnlyReadWaits(read *sim.Transaction, company ledger.CompanyID, collection *ledger.Collection, shard int) {
+// requireOnlyReadWaits runs 8 s, which outlasts the deferral of a batch, with writes of company 1 on shard of collection.
+func (s *scenario) requireOnlyReadWaits(read *sim.Transaction, collection *ledger.Collection, shard int) {
 	s.t.Helper()
 	complaintCount := s.countComplaints(collection)
 	for range 16 {
-		latency := s.awaitReceipt(s.submitAdd(company, collection, shard))
+		latency := s.awaitReceipt(s.submitAdd(1, collection, shard))
 		s.requireTrue(latency < maxFaultFreeLatency, "a transaction without a read took %v", latency)
 		s.runFor(500 * time.Millisecond)
 	}
@@ -130,7 +130,7 @@ func TestReadWaitsForMemberThatLagsInDependency(t *testing.T) {
 		s.awaitReceipt(write)
 		s.runFor(time.Second)
 		reads := []*sim.Transaction{s.submitCopy(1, pair, all), s.submitCopy(2, pair, all)}
-		s.requireOnlyReadWaits(reads[0], 1, pair, 0)
+		s.requireOnlyReadWaits(reads[0], pair, 0)
 		s.requireTrue(reads[1].Receipt == nil, "b's read was ordered at a position that a lacks")
 		otherWrite := s.submitAdd(3, triple, 0)
 		s.awaitReceipt(otherWrite)
@@ -172,7 +172,7 @@ func TestReadBehindStalledCrossSectionWaitsOutsideLog(t *testing.T) {
 		recall := s.submitAdd(2, shared, running.Shard)
 		s.awaitReceipt(recall)
 		read := s.submitShardRead(1, private, shared, running.Shard)
-		s.requireOnlyReadWaits(read, 1, private, running.Shard)
+		s.requireOnlyReadWaits(read, private, running.Shard)
 		s.requirePendingWork(running, private, fmt.Sprintf("shard %d to deliver the latest blocks of a+b", stopped.Shard))
 		s.restartNodes()
 		s.requireReadSeesWrite(read, recall)

@@ -54,7 +54,7 @@ func (s *scenario) checkReadDuringIsolation(restartsCompany bool) {
 		s.awaitReceipt(s.submitAdd(1, private, shard))
 	}
 	read := s.submitShardRead(1, private, shared, shard)
-	s.requireOnlyReadWaits(read, 1, private, shard)
+	s.requireOnlyReadWaits(read, private, shard)
 	s.Network.Heal()
 	s.requireReadSeesWrite(read, write)
 }

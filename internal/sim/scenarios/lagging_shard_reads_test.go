@@ -239,5 +239,5 @@ func TestShardThatStopsReceivingDependencyGetsNoLateRead(t *testing.T) {
 		return to.Cluster() == l.lagging && message.Collection == uint64(l.dependency.ID) && message.GetAnnouncements() == nil
 	}
 	l.runFor(2 * lagWriteInterval)
-	l.requireOnlyReadWaits(l.submitShardRead(1, l.reader, l.dependency, l.lagging.Shard), 1, l.reader, l.lagging.Shard)
+	l.requireOnlyReadWaits(l.submitShardRead(1, l.reader, l.dependency, l.lagging.Shard), l.reader, l.lagging.Shard)
 }

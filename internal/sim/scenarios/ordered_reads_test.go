@@ -90,7 +90,7 @@ func TestReadBehindOverdueReleaseWaitsOutsideLog(t *testing.T) {
 		arrival := e.newArrival(workload.Copy, e.private, workload.NewBalanceKey(e.findRecord(thirdShard)))
 		arrival.Source, arrival.SourceKey = e.newArrival(workload.Get, e.shared).Collection, workload.NewBalanceKey(e.findRecord(e.running.Shard))
 		reads := []*sim.Transaction{e.getClient(1).Submit(arrival)[0], e.submitShardRead(1, e.private, e.shared, e.running.Shard)}
-		e.requireOnlyReadWaits(reads[0], 1, e.private, e.running.Shard)
+		e.requireOnlyReadWaits(reads[0], e.private, e.running.Shard)
 		e.requirePendingWork(e.running, e.private, "to execute the latest blocks of a+b")
 		e.restartNodes()
 		e.awaitReceipt(owed)
