@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"pinegate.example/cordon/internal/wire"
 )
@@ -15,6 +16,9 @@ import (
 
 // MaxAddedMemberCount bounds the size of a header.
 const MaxAddedMemberCount = 256
+
+// JoinWindow is how long after its join block a new member can get the export.
+const JoinWindow = 30 * 24 * time.Hour
 
 // Addition is a well-formed wire.Addition.
 type Addition struct {

@@ -89,7 +89,8 @@ func (l *collectionLog) findLateMember(dependency *collectionLog) (_ ledger.Comp
 	source, committed := dependency.history.committed, l.history.committed
 	// A cluster that has just passed on the seat answers for it until the next one has ordered a block.
 	hasPassedSeat := len(l.pastEpochs) > 0 && l.pastEpochs[len(l.pastEpochs)-1].archive != nil && committed.Height == l.committee.Genesis.Height
-	if source.VersionRetention.GetSeconds() == 0 || l.voter == nil && !hasPassedSeat || !slices.Contains(committed.Dependencies, dependency.collection.ID) {
+	// A closed copy's hold has no effect on another member's.
+	if source.VersionRetention.GetSeconds() == 0 || source.IsClosed() || l.voter == nil && !hasPassedSeat || !slices.Contains(committed.Dependencies, dependency.collection.ID) {
 		return 0, false
 	}
 	l.saveStartedMembers()

@@ -58,6 +58,7 @@ func (l *collectionLog) getStatus() node.CollectionStatus {
 		FirstHeight:        l.store.firstHeight,
 		RetentionBlockers:  l.horizon.listBlockers(),
 		HoldBlockers:       l.hold.listBlockers(),
+		HoldEnd:            l.hold.getInheritedEnd().UTC(),
 	}
 	switch {
 	case l.voter != nil:

@@ -15,6 +15,9 @@ import (
 // voters differ about the requests, and must not cause one leader change after another with that.
 const minHoldRetryDelay, maxHoldRetryDelay = 2 * time.Second, time.Minute
 
+// inheritedHoldCheckPeriod bounds how late a corrected clock ends the hold of a closed collection.
+const inheritedHoldCheckPeriod = time.Hour
+
 // versionHold exchanges the requests for a hold of one collection's versions, and decides when a block starts or ends it.
 // A hold starts if 2f+1 orderers of one cluster request it. It ends once 2f+1 orderers of every cluster of every member do not.
 type versionHold struct {
@@ -77,9 +80,26 @@ func (h *versionHold) listLateMembers() (companies []ledger.CompanyID) {
 	return companies
 }
 
+// getInheritedEnd returns the end of a hold that was active at the closure, or the zero time. That hold may be for this
+// company, in a dependent that it has yet to join, and the other members can no longer request it.
+func (h *versionHold) getInheritedEnd() time.Time {
+	log := h.log
+	if !log.history.committed.IsClosed() || !log.history.committed.HoldsVersions() {
+		return time.Time{}
+	}
+	closure := log.committee.Genesis
+	for _, epoch := range slices.Backward(log.pastEpochs) {
+		if epoch.committee.Genesis.IsClosed() {
+			closure = epoch.committee.Genesis
+		}
+	}
+	return time.Unix(0, closure.TimestampNs).Add(ledger.JoinWindow)
+}
+
 // sendRequest tells the voters what this orderer needs, and repeats that while the log differs from it.
 func (h *versionHold) sendRequest() {
-	log, isRequested := h.log, len(h.listLateMembers()) > 0
+	log, inheritedRemainder := h.log, h.getInheritedEnd().Sub(h.log.env.Now())
+	isRequested := len(h.listLateMembers()) > 0 || inheritedRemainder > 0
 	isHeld := log.history.committed.HoldsVersions()
 	if isRequested != isHeld || !h.hasSent && (isRequested || h.isRequested) {
 		h.isRequested, h.hasSent = isRequested, true
@@ -89,6 +109,8 @@ func (h *versionHold) sendRequest() {
 	}
 	if isRequested != isHeld {
 		h.updateTimer.Reset(h.backoff.GetNextDelay())
+	} else if inheritedRemainder > 0 {
+		h.updateTimer.Reset(min(inheritedRemainder, inheritedHoldCheckPeriod))
 	}
 }
 
@@ -169,7 +191,7 @@ func (h *versionHold) noteProposal(header *ledger.Header) {
 
 // listBlockers names the members that the hold waits for.
 func (h *versionHold) listBlockers() (names []string) {
-	if !h.log.history.committed.HoldsVersions() || h.log.voter == nil {
+	if !h.log.history.committed.HoldsVersions() || h.log.voter == nil || h.getInheritedEnd().After(h.log.env.Now()) {
 		return nil
 	}
 	companies := h.listLateMembers()

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/executor/apply"
@@ -43,7 +42,7 @@ func FindJoinBlock(store *records.Store, directory *ledger.Directory, collection
 }
 
 // Window is the log time for which the state after a join block can be exported.
-const Window = 30 * 24 * time.Hour
+const Window = ledger.JoinWindow
 
 // listExportableBlocks returns the stored join blocks in the Window before last.
 func listExportableBlocks(store *records.Store, directory *ledger.Directory, collection *ledger.Collection, last *ledger.Header) (headers []*ledger.Header, _ error) {

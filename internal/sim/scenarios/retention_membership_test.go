@@ -9,6 +9,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -89,6 +90,26 @@ func TestAddedMemberInstallsAndFetchesBases(t *testing.T) {
 	s.eraseDisksInTurn(s.Parameters.ListExecutors(added)...)
 	eraseNewWrite()
 	s.requireNoError(s.Finish())
+}
+
+// The simulator requires equal exports from all executors. One of them has fetched its base, which has reduced outcomes.
+func TestExecutorWithAFetchedBaseExportsTheSameRecords(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, sim.NewTopology(1, 0, 1, 0, "a+b", "c+d"))
+	collection, rebuilt := s.FindCollection("a+b"), firstCluster.Executor(0)
+	s.startNodes()
+	s.retainVersions(4*time.Second, 1, 2)
+	for s.getStatus(rebuilt, collection).ErasedPosition == 0 {
+		s.awaitReceipt(s.submitAdd(1, collection, 0))
+		s.passCheckpoints(collection, 1)
+		s.runFor(time.Second)
+	}
+	s.eraseDisksInTurn(rebuilt)
+	store := records.NewStore(s.GetNode(rebuilt).Store.Clone())
+	s.requireNoError(store.Sync(uint64(collection.ID)))
+	s.requireTrue(store.GetBase(uint64(collection.ID)) != nil, "%s has fetched no base", rebuilt)
+	s.commitBlocks(collection, 3)
+	s.addMember(collection, 3)
 }
 
 // The new member has approved no retention, and learns from its join block that the collection allows purges.
