@@ -71,14 +71,24 @@ func TestCollectionOfTwoMembersPausesDuringAdditionInFormat3(t *testing.T) {
 
 // c may have left the dependency without telling a and b, and only its own voters would then refuse a read.
 func TestReadsWaitForAJoiningMember(t *testing.T) {
-	s, pair, joinCollection := startAddition(t, sim.NewTopology(1, 0, 0, 0, "a+b", "a+b+c"), "a+b")
+	s, pair, joinCollection := startAddition(t, sim.NewTopology(2, 0, 0, 0, "a+b", "a+b+c"), "a+b")
 	all := s.FindCollection("a+b+c")
 	s.commitBlocks(all, 2)
 	read := s.submitCopy(1, pair, all)
 	s.runFor(10 * time.Second)
 	s.commitBlocks(pair, 2)
 	s.requireTrue(read.Receipt == nil, "a read has committed without c")
+
+	// c runs and announces its heights, but its seat is delayed.
+	s.isDropped = func(_ ledger.NodeID, message *wire.Message) bool { return message.GetApprovals() != nil }
+	var hasWaited bool
+	proposals := s.recordProposals(pair)
+	s.Network.Schedule(20*time.Second, func() {
+		hasWaited = read.Receipt == nil && !slices.ContainsFunc(*proposals, func(header *ledger.Header) bool { return header.CountTransactions() > 0 })
+		s.isDropped = nil
+	})
 	joinCollection()
+	s.requireTrue(hasWaited, "the read or c's seat was proposed too early")
 	s.requireApplied(read)
 }
 
