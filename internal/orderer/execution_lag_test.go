@@ -32,6 +32,9 @@ func checkExecutionLag(t *testing.T, format ledger.Format, encodeSubmission func
 			return fmt.Errorf("%v of ordered work is unexecuted after %v, expected at most %v", lag, c.GetElapsed(), lagLimit)
 		}
 	}
+	if term := c.subject.history.committed.Term; term != 1 {
+		return fmt.Errorf("the term is %d, expected no leader change", term)
+	}
 	t.Logf("at most %v of ordered work was unexecuted", maxLag)
 	return nil
 }
@@ -51,8 +54,10 @@ func TestKnownBugWideWritesOutrunSlowerExecutorsInFormat3(t *testing.T) {
 }
 
 // No header declares the free steps of a call.
-func TestKnownBugFreeStepsOutrunExecutors(t *testing.T) {
+func TestFreeStepsCannotOutrunExecutors(t *testing.T) {
 	const callCount = 256
 	encodeCalls := func(c *testCluster) []byte { return c.encodeCalls(callCount, 0) }
-	require.ExpectFailure(t, checkExecutionLag(t, ledger.CurrentFormat, encodeCalls, callCount*ledger.FreeSteps*slowestStepCost, 10), "is unexecuted")
+	for _, format := range []ledger.Format{ledger.Format3, ledger.Format4} {
+		require.NoError(t, checkExecutionLag(t, format, encodeCalls, callCount*ledger.FreeSteps*slowestStepCost, 10))
+	}
 }

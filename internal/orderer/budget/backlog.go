@@ -8,13 +8,13 @@ import (
 )
 
 const (
-	// A collection is backlogged from maxBacklogWork of unexecuted work, until that has fallen to resumeBacklogWork.
+	// A sustained lag is excessive from maxSustainedLag, until it has fallen to resumeSustainedLag.
 	// Admission keeps the clients of honest orderers far below that.
-	maxBacklogWork    = 3 * time.Second
-	resumeBacklogWork = 2 * time.Second
+	maxSustainedLag    = 3 * time.Second
+	resumeSustainedLag = 2 * time.Second
 
-	// Each escalationWork that a backlog grows under a work request shows that its work is underestimated.
-	escalationWork = 500 * time.Millisecond
+	// Each escalationLag that an excessive lag grows shows that the slowdown is too low.
+	escalationLag = 500 * time.Millisecond
 	// One release adds at most maxLagIncrease to the sustained lag, so an outage does not count as slow execution.
 	maxLagIncrease = 500 * time.Millisecond
 	// The next three bound the memory of a backlog while the executors are stopped.
@@ -22,6 +22,8 @@ const (
 	minMarkerWork     = 50 * time.Millisecond
 	maxMarkerCount    = 4096
 
+	// A release is late after releaseTimeout.
+	releaseTimeout = 500 * time.Millisecond
 	// Executors that have released nothing for stallTimeout are stopped or wait, and so use no core.
 	stallTimeout = 15 * time.Second
 )
@@ -29,13 +31,13 @@ const (
 // marker is a block for which the cluster's executors owe a release.
 type marker struct {
 	height uint64
-	// deliveredWork is the work through that block.
-	deliveredWork time.Duration
-	deliveredAt   time.Time
+	// deliveredWork is the work through that block, and ownWork the block's part of it.
+	deliveredWork, ownWork time.Duration
+	deliveredAt            time.Time
 }
 
-// backlog is a lower bound on the delivered work of one collection that this cluster's executors have yet to do.
-// An orderer sees their progress only in releases, so the bound is the work after the oldest block that lacks its release.
+// backlog is the delivered work of one collection that this cluster's executors have yet to finish. An orderer
+// sees their progress only in releases, so it counts the work from the oldest block that lacks its release.
 type backlog struct {
 	deliveredWork  time.Duration
 	markers        []marker
@@ -44,11 +46,11 @@ type backlog struct {
 	progressAt  time.Time
 	isExcessive bool
 	// lag is the age of the first marker at the last release, and sustainedLag the part of it that arose gradually.
-	// That shows work which no header declares.
+	// That shows the cost of blocks that declare too little work to fill the window, such as copies of large values.
 	lag, sustainedLag time.Duration
-	// lowestWork is the minimum at the releases of an excessive backlog, and growth the increase since then.
-	lowestWork, growth time.Duration
-	speed              executionSpeed
+	// lowestLag is the minimum of an excessive sustainedLag, and growth the increase since then.
+	lowestLag, growth time.Duration
+	window            workWindow
 }
 
 func (b *backlog) addBlock(height uint64, work time.Duration, hasRelease bool, now time.Time) {
@@ -56,15 +58,15 @@ func (b *backlog) addBlock(height uint64, work time.Duration, hasRelease bool, n
 	count := len(b.markers)
 	if count == 0 {
 		b.progressAt = now
-		b.speed.startSample(b.deliveredWork-work, now)
 	}
 	hasRoom := count == 0 || count < maxMarkerCount &&
 		(b.deliveredWork-b.markers[count-1].deliveredWork >= minMarkerWork || now.Sub(b.markers[count-1].deliveredAt) >= minMarkerInterval)
 	// A block's release can arrive first, if another orderer passed the block inward.
-	if hasRelease && hasRoom && height > b.answeredHeight {
-		b.markers = append(b.markers, marker{height, b.deliveredWork, now})
+	if height <= b.answeredHeight {
+		b.window.noteAnswered(b.deliveredWork, now)
+	} else if hasRelease && hasRoom {
+		b.markers = append(b.markers, marker{height, b.deliveredWork, work, now})
 	}
-	b.isExcessive = b.isExcessive || b.getWork() >= maxBacklogWork
 }
 
 func (b *backlog) removeThrough(height uint64, now time.Time) {
@@ -72,36 +74,37 @@ func (b *backlog) removeThrough(height uint64, now time.Time) {
 		return
 	}
 	b.answeredHeight, b.progressAt = height, now
-	var answered marker
-	for len(b.markers) > 0 && b.markers[0].height <= height {
-		answered, b.markers = b.markers[0], b.markers[1:]
-	}
-	if answered.height > 0 {
-		b.speed.noteRelease(answered, len(b.markers) > 0, now)
+	for ; len(b.markers) > 0 && b.markers[0].height <= height; b.markers = b.markers[1:] {
+		b.window.noteAnswered(b.markers[0].deliveredWork, now)
 	}
 	var lag time.Duration
 	if len(b.markers) > 0 {
 		lag = max(now.Sub(b.markers[0].deliveredAt), 0)
 	}
 	b.lag, b.sustainedLag = lag, max(b.sustainedLag+min(lag-b.lag, maxLagIncrease), 0)
-	work := max(b.getWork(), b.sustainedLag)
-	b.isExcessive = work >= maxBacklogWork || b.isExcessive && work > resumeBacklogWork
+	b.isExcessive = b.sustainedLag >= maxSustainedLag || b.isExcessive && b.sustainedLag > resumeSustainedLag
 	if !b.isExcessive {
-		b.lowestWork, b.growth = 0, 0
+		b.lowestLag, b.growth = 0, 0
 		return
 	}
-	b.lowestWork = min(cmp.Or(b.lowestWork, work), work)
-	b.growth = work - b.lowestWork
+	b.lowestLag = min(cmp.Or(b.lowestLag, b.sustainedLag), b.sustainedLag)
+	b.growth = b.sustainedLag - b.lowestLag
 }
 
-func (b *backlog) getWork() time.Duration {
-	if len(b.markers) == 0 {
+// getWork returns the work that counts against the window. The executors have probably executed
+// the blocks before the first marker, unless its release is late.
+func (b *backlog) getWork(now time.Time) time.Duration {
+	switch {
+	case len(b.markers) == 0:
 		return 0
+	case timing.GetRemaining(releaseTimeout, b.markers[0].deliveredAt, now) == 0:
+		return b.deliveredWork - b.window.answeredWork
+	default:
+		return b.deliveredWork - b.markers[0].deliveredWork + b.markers[0].ownWork
 	}
-	return b.deliveredWork - b.markers[0].deliveredWork
 }
 
 // isCompeting reports whether the executors are working on an excessive backlog.
 func (b *backlog) isCompeting(now time.Time) bool {
-	return (b.isExcessive || b.speed.getStep(now) > 0) && timing.GetRemaining(stallTimeout, b.progressAt, now) > 0
+	return (b.isExcessive || b.window.selectStep(b.getWork(now), now) > 0) && timing.GetRemaining(stallTimeout, b.progressAt, now) > 0
 }

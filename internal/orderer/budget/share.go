@@ -29,7 +29,7 @@ type Share struct {
 // NewShare adds a collection to the budget. No interval applies to it before SetMembers.
 func (b *Budget) NewShare(collection ledger.CollectionID) *Share {
 	share := &Share{budget: b, Work: WorkThrottle{
-		budget: b, collection: collection,
+		budget: b, collection: collection, backlog: backlog{window: newWorkWindow()},
 		requests:        requestTable{parameters: b.parameters},
 		peakWorkSeconds: decayingValue{halfLife: 2 * MaxInterval}, peakByteWorkSeconds: decayingValue{halfLife: 2 * MaxInterval},
 	}}

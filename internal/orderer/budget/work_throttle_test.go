@@ -2,6 +2,7 @@ package budget
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-func TestBacklogCountsOnlyWorkAfterAMissingRelease(t *testing.T) {
+func TestBacklogCountsOnlyWorkFromAMissingRelease(t *testing.T) {
 	b, env := newTestBudget()
 	w := &b.NewShare(1).Work
 	requireStep := func(expected step) {
@@ -22,27 +23,36 @@ func TestBacklogCountsOnlyWorkAfterAMissingRelease(t *testing.T) {
 	w.NoteAnswered(1, nil)
 	w.AddBlock(1, time.Minute, true, nil)
 	w.AddBlock(2, time.Minute, false, nil)
-	w.AddBlock(3, time.Minute, true, nil)
+	env.advanceClock(time.Minute) // The answered work no longer widens the window.
+	w.AddBlock(3, minWindowWork/2, true, nil)
 	requireStep(0)
-	w.AddBlock(4, maxBacklogWork, true, nil)
-	requireStep(1)
-	for index := range 3 {
-		other := &b.NewShare(ledger.CollectionID(2 + index)).Work
-		other.AddBlock(1, 0, true, nil)
-		other.AddBlock(2, maxBacklogWork, true, nil)
-	}
-	w.AddBlock(5, 0, false, nil)
-	requireStep(3)
+	w.AddBlock(4, minWindowWork/2, true, nil)
+	requireStep(maxSlowdownStep)
 	env.advanceClock(stallTimeout - time.Second)
-	w.AddBlock(6, 0, false, nil)
-	requireStep(3)
+	w.AddBlock(5, 0, false, nil)
+	requireStep(maxSlowdownStep)
 	env.advanceClock(time.Second)
-	w.AddBlock(7, 0, false, nil)
+	w.AddBlock(6, maxWindowWork, false, nil)
 	requireStep(0)
 	w.NoteAnswered(2, nil)
-	requireStep(1)
+	requireStep(maxSlowdownStep)
 	w.NoteAnswered(3, nil)
+	requireStep(1)
+	w.NoteAnswered(4, nil)
 	requireStep(0)
+}
+
+func TestBackloggedCollectionsShareTheExecutors(t *testing.T) {
+	b, _ := newTestBudget()
+	for index, expected := range []step{1, 2, 3, 3, 4} {
+		w := &b.NewShare(ledger.CollectionID(1 + index)).Work
+		w.AddBlock(1, time.Second, true, nil)
+		w.NoteAnswered(1, nil)
+		w.AddBlock(2, 0, true, nil)
+		if w.AddBlock(3, maxWindowWork, true, nil); w.toVoters.step != expected {
+			t.Errorf("the step with %d backlogged collections is %d, expected %d", index+1, w.toVoters.step, expected)
+		}
+	}
 }
 
 func TestVotersTolerateEveryVoteDelay(t *testing.T) {
@@ -58,17 +68,23 @@ func TestVotersTolerateEveryVoteDelay(t *testing.T) {
 	requireIntervals(t, share, 0, 0)
 }
 
+// The blocks declare almost no work. One is delivered every escalationLag, and takes twice that.
 func TestSlowdownGrowsOnlyWhileExecutorsRelease(t *testing.T) {
-	b, _ := newTestBudget()
+	b, env := newTestBudget()
 	w := &b.NewShare(1).Work
-	for index, work := range []time.Duration{0, minMarkerWork, minMarkerWork, maxBacklogWork, time.Minute} {
-		w.AddBlock(uint64(index+1), work, true, nil)
+	var steps []step
+	for height := uint64(1); len(steps) < int(maxSlowdownStep) && height < 100; height++ {
+		stepBeforeDelivery := w.toVoters.step
+		if w.AddBlock(height, time.Microsecond, true, nil); w.toVoters.step != stepBeforeDelivery {
+			t.Fatalf("block %d changes the step from %d to %d without a release", height, stepBeforeDelivery, w.toVoters.step)
+		}
+		env.advanceClock(escalationLag)
+		if w.NoteAnswered(height/2, nil) && w.toVoters.step != stepBeforeDelivery {
+			steps = append(steps, w.toVoters.step)
+		}
 	}
-	w.NoteAnswered(1, nil)
-	w.AddBlock(6, 2*escalationWork+minMarkerWork, true, nil)
-	stepBeforeRelease := w.toVoters.step
-	if w.NoteAnswered(2, nil); stepBeforeRelease != 1 || w.toVoters.step != 3 {
-		t.Errorf("the steps before and after the release are %d and %d, expected 1 and 3", stepBeforeRelease, w.toVoters.step)
+	if expected := []step{1, 2, 3, 4}; !slices.Equal(steps, expected) {
+		t.Errorf("the steps are %v, expected %v", steps, expected)
 	}
 }
 
@@ -87,22 +103,17 @@ func TestOutageIsNotSustainedLag(t *testing.T) {
 	}
 }
 
-// Each block declares 1 ms of work and takes 3 s, while one is delivered every second.
 func TestMeasuredSlowdownExceeds32OnlyWithByteSlowdowns(t *testing.T) {
 	for hasByteSlowdowns, expected := range map[bool]step{false: maxSlowdownStep, true: maxByteSlowdownStep} {
-		b, env := newTestBudget()
+		b, _ := newTestBudget()
 		w := &b.NewShare(1).Work
 		w.HasByteSlowdowns = hasByteSlowdowns
-		for second := range uint64(4) {
-			w.NoteAnswered(second/3, nil)
-			w.AddBlock(second+1, time.Millisecond, true, nil)
-			env.advanceClock(time.Second)
-		}
-		if w.toVoters.step != expected {
+		w.AddBlock(1, time.Millisecond, true, nil)
+		if w.AddBlock(2, minWindowWork, true, nil); w.toVoters.step != expected {
 			t.Errorf("with HasByteSlowdowns %t, the step is %d, expected %d", hasByteSlowdowns, w.toVoters.step, expected)
 		}
-		if w.NoteAnswered(4, nil); w.toVoters.step != 0 {
-			t.Errorf("the step is %d after one late release and a drained backlog, expected 0", w.toVoters.step)
+		if w.NoteAnswered(2, nil); w.toVoters.step != 0 {
+			t.Errorf("the step is %d after a drained backlog, expected 0", w.toVoters.step)
 		}
 	}
 }
