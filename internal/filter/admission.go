@@ -15,6 +15,8 @@ type admissionState struct {
 	}
 	// lastCheckpointHeight is that of the last accepted block after which the executors sign a checkpoint.
 	lastCheckpointHeight uint64
+	// highestHeight and highestCheckpointHeight also cover the blocks that a preemption has dropped.
+	highestHeight, highestCheckpointHeight uint64
 }
 
 // computeChargedBytes returns the memory that a block occupies in this cluster's filters.
@@ -35,9 +37,14 @@ func (r *deliveryRelay) admitBlock(header *ledger.Header, attestations []*wire.S
 		return !holdsCheckpoint
 	case r.account.HasRoomFor(r.computeChargedBytes(header)):
 		return true
-	case !holdsCheckpoint && header.Height == r.cache.GetEnd():
+	case !holdsCheckpoint:
+		// A collection that has yet to reach its checkpoint's block was idle for lack of blocks, and not stalled.
+		isResumed := r.slot.idleTime > 0 && r.highestCheckpointHeight < r.cache.GetFirst() && header.Height > r.highestHeight
+		if !isResumed && header.Height != r.cache.GetEnd() {
+			break
+		}
 		if _, err := r.directory.VerifyBlockAttestations(r.cluster, header, attestations); err == nil {
-			r.slot.requestSlot()
+			r.slot.requestSlot(isResumed)
 		}
 	}
 	return r.slot.isHolding
@@ -45,8 +52,8 @@ func (r *deliveryRelay) admitBlock(header *ledger.Header, attestations []*wire.S
 
 // chargeBlock takes an accepted block, and returns the bytes that it has charged to the quota.
 func (r *deliveryRelay) chargeBlock(header *ledger.Header) (chargedBytes int) {
-	if r.directory.IsCheckpoint(header) {
-		r.lastCheckpointHeight = header.Height
+	if r.highestHeight = max(r.highestHeight, header.Height); r.directory.IsCheckpoint(header) {
+		r.lastCheckpointHeight, r.highestCheckpointHeight = header.Height, max(r.highestCheckpointHeight, header.Height)
 	}
 	if r.slot.isHolding {
 		r.slot.noteActivity()

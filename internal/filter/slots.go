@@ -1,6 +1,7 @@
 package filter
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 // That checkpoint may depend on a collection without a slot, here or at another shard. An idle holder is therefore
 // preempted: it drops what the slot admitted, as after a restart. The executors keep the blocks that they have received.
 //
+// A filter cannot tell a stalled collection from a slow one, except by the time that it has idled in slots since its
+// last checkpoint. Half of the slots go to the collections with the least such time, and the others in order.
+//
 // The outer side sees all of this, so the only inputs are the outer neighbors' messages and timers.
 const (
 	// outerSlotCount is the number of slots in row 0. A filter of another row has as many as all of row 0.
@@ -21,6 +25,10 @@ const (
 	// slotIdleTimeout is how long a holder keeps a contended slot without accepting a block. It exceeds a sender's longest
 	// probe timeout, so a collection that an outer neighbor still offers is refused again within that time.
 	slotIdleTimeout = 3 * time.Second
+	// A holder with priority loses its slot earlier, after at least minSlotIdleTimeout, once its idle time is
+	// idleTimeFactor times a waiter's. Stalled collections therefore soon stop preempting each other early.
+	minSlotIdleTimeout = 150 * time.Millisecond
+	idleTimeFactor     = 2
 )
 
 // slotScheduler assigns a filter's slots.
@@ -39,8 +47,8 @@ type slotClient struct {
 	isHolding, isWaiting          bool
 	// hasPriority is true if the holder got its slot out of turn.
 	hasPriority bool
-	// checkpointAt is the time of the last stable checkpoint, or zero if the collection has been preempted since.
-	checkpointAt time.Time
+	// idleTime is the sum of the waits that have ended in a preemption since the last stable checkpoint.
+	idleTime time.Duration
 	// activeAt is the time of a holder's grant or last accepted block, or of a waiter's last refused block.
 	activeAt time.Time
 }
@@ -54,13 +62,18 @@ func newSlotScheduler(env node.Env, row, rowWidth int) *slotScheduler {
 	return s
 }
 
-// requestSlot runs when a collection without a slot refuses a block that its next checkpoint needs.
-func (c *slotClient) requestSlot() {
-	c.noteActivity()
-	if s := c.scheduler; !c.isWaiting {
-		c.isWaiting, s.waiters = true, append(s.waiters, c)
-		s.assignSlots()
+// requestSlot runs when a collection without a slot refuses a block that its next checkpoint needs. isResumed clears its idle time.
+func (c *slotClient) requestSlot(isResumed bool) {
+	s := c.scheduler
+	if c.noteActivity(); isResumed {
+		c.idleTime = 0
+	} else if c.isWaiting {
+		return
 	}
+	if !c.isWaiting {
+		c.isWaiting, s.waiters = true, append(s.waiters, c)
+	}
+	s.assignSlots()
 }
 
 func (c *slotClient) noteActivity() { c.activeAt = c.scheduler.env.Now() }
@@ -69,15 +82,24 @@ func (c *slotClient) getRemainingTime() time.Duration {
 	return timing.GetRemaining(slotIdleTimeout, c.activeAt, c.scheduler.env.Now())
 }
 
+// getTimeToPreemption returns how long a holder keeps its slot from waiter, unless it accepts a block.
+func (c *slotClient) getTimeToPreemption(waiter *slotClient) time.Duration {
+	timeout := slotIdleTimeout
+	if c.hasPriority {
+		timeout = min(max(idleTimeFactor*waiter.idleTime-c.idleTime, minSlotIdleTimeout), timeout)
+	}
+	return timing.GetRemaining(timeout, c.activeAt, c.scheduler.env.Now())
+}
+
 // releaseSlot runs at each stable checkpoint. While slots are contended, the holder competes for the next one at once.
 func (c *slotClient) releaseSlot() {
 	s := c.scheduler
-	c.checkpointAt = s.env.Now()
+	c.idleTime = 0
 	if !c.isHolding {
 		return
 	}
 	if s.removeHolder(c); len(s.waiters) > 0 {
-		c.requestSlot()
+		c.requestSlot(false)
 	}
 }
 
@@ -94,13 +116,16 @@ func (s *slotScheduler) assignSlots() {
 	})
 	for len(s.waiters) > 0 {
 		if len(s.holders) == s.slotCount {
-			idlest := slices.MinFunc(s.holders, func(a, b *slotClient) int { return a.activeAt.Compare(b.activeAt) })
-			if remaining := idlest.getRemainingTime(); remaining > 0 {
+			waiter := s.waiters[s.findLeastIdleWaiter()]
+			idlest := slices.MinFunc(s.holders, func(a, b *slotClient) int {
+				return cmp.Or(cmp.Compare(a.getTimeToPreemption(waiter), b.getTimeToPreemption(waiter)), cmp.Compare(b.idleTime, a.idleTime))
+			})
+			if remaining := idlest.getTimeToPreemption(waiter); remaining > 0 {
 				s.timer.Reset(remaining)
 				return
 			}
 			s.removeHolder(idlest)
-			idlest.checkpointAt = time.Time{}
+			idlest.idleTime += slotIdleTimeout - idlest.getRemainingTime()
 			idlest.handlePreemption()
 		}
 		index, hasPriority := s.selectWaiter()
@@ -112,7 +137,7 @@ func (s *slotScheduler) assignSlots() {
 	}
 }
 
-// selectWaiter gives half of the slots to the waiters with the latest checkpoints, so that a
+// selectWaiter gives half of the slots to the waiters with the least idle time, so that a
 // collection that makes progress does not queue behind all stalled ones. The other half go in order.
 func (s *slotScheduler) selectWaiter() (index int, hasPriority bool) {
 	priorityCount := 0
@@ -124,6 +149,15 @@ func (s *slotScheduler) selectWaiter() (index int, hasPriority bool) {
 	if 2*priorityCount >= s.slotCount {
 		return 0, false
 	}
-	latest := slices.MaxFunc(s.waiters, func(a, b *slotClient) int { return a.checkpointAt.Compare(b.checkpointAt) })
-	return slices.Index(s.waiters, latest), true
+	return s.findLeastIdleWaiter(), true
+}
+
+// findLeastIdleWaiter prefers the latest of equal waiters, since the earlier ones may have stalled together.
+func (s *slotScheduler) findLeastIdleWaiter() (leastIndex int) {
+	for index, waiter := range s.waiters {
+		if waiter.idleTime <= s.waiters[leastIndex].idleTime {
+			leastIndex = index
+		}
+	}
+	return leastIndex
 }

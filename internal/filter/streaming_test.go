@@ -259,7 +259,7 @@ func TestSlotAdmitsBlocksThroughNextCheckpointUntilItIsPreempted(t *testing.T) {
 	}
 	w.RunFor(slotIdleTimeout)
 	for range outerSlotCount {
-		(&slotClient{scheduler: target.slots, handleGrant: func() {}, handlePreemption: func() {}}).requestSlot()
+		(&slotClient{scheduler: target.slots, handleGrant: func() {}, handlePreemption: func() {}}).requestSlot(false)
 	}
 	if cache.CountEntries() != 0 {
 		t.Fatalf("the preempted collection holds %d blocks", cache.CountEntries())

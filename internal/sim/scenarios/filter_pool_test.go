@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 
 // The executors of a's shard 1 stop, so each shared collection stalls at a cross-shard transaction, and its later blocks
 // stay in the filters of shard 0. The private collection writes only to shard 0, and reads no dependency.
-func TestKnownBugStalledCollectionsFillFilterPool(t *testing.T) {
+func TestStalledCollectionsDoNotDelayHealthyOneInFilters(t *testing.T) {
 	require.SkipIfShort(t)
 	t.Parallel()
 	const maxLatency = 500 * time.Millisecond
@@ -43,14 +42,18 @@ func TestKnownBugStalledCollectionsFillFilterPool(t *testing.T) {
 		for range 6 {
 			latency = max(latency, s.awaitReceipt(s.submitLargePut(private)))
 		}
+		// During each pause, the private collection loses its slot as an idle holder.
+		for range 4 {
+			s.runFor(4 * time.Second)
+			latency = max(latency, s.awaitReceipt(s.submitLargePut(private)))
+		}
+		t.Logf("the highest latency with %d partners is %v", len(partners), latency)
 		return latency
 	}
 	if latency := measurePrivateLatency("b", "c"); latency > maxLatency/2 {
 		t.Fatalf("the latency beside 3 stalled collections is %v, expected at most %v", latency, maxLatency/2)
 	}
-	var violation error
 	if latency := measurePrivateLatency("b", "c", "d", "e", "f"); latency > maxLatency {
-		violation = fmt.Errorf("a private write took %v beside 31 stalled collections, expected at most %v", latency, maxLatency)
+		t.Errorf("a private write took %v beside 31 stalled collections, expected at most %v", latency, maxLatency)
 	}
-	require.ExpectFailure(t, violation, "a private write took")
 }
