@@ -73,10 +73,11 @@ func TestUnderstatedStoreCostDoesNotOverfillDisk(t *testing.T) {
 	require.NoError(t, checkSnapshotsFitFreeSpace(t, 0, getExecutorID(0, 1), getExecutorID(0, 2)))
 }
 
-func TestKnownBugUnderstatedStoreCostOverfillsDiskIfCollectionIsLate(t *testing.T) {
+func TestUnderstatedStoreCostDoesNotOverfillDiskIfCollectionIsLate(t *testing.T) {
 	const privateDelay = 6 * time.Second
 	require.NoError(t, checkSnapshotsFitFreeSpace(t, privateDelay))
-	require.ExpectFailure(t, checkSnapshotsFitFreeSpace(t, privateDelay, getExecutorID(0, 1)), "snapshots and the histories need")
+	require.NoError(t, checkSnapshotsFitFreeSpace(t, privateDelay, getExecutorID(0, 1)))
+	require.NoError(t, checkSnapshotsFitFreeSpace(t, privateDelay, getExecutorID(0, 2)))
 }
 
 // recoverEmptiedDisk reports whether the recovery fetches the shared collection's snapshot. editPage sees each RecordPage.

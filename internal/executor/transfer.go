@@ -49,7 +49,7 @@ func (p *pipeline) startRecordTransfer(checkpoint ledger.Checkpoint) {
 	p.replica.FetchState(statesync.CatchUp{
 		Stored:        &wire.ChainPoint{Height: stored.height, Position: stored.position, Digest: stored.digest[:]},
 		StoredLogCost: stored.logCost, CheckpointHeight: checkpoint.Height, Sink: sink,
-		LacksGenesis: !p.hasGenesis, IsOutdated: func() bool { return p.inbox.checkpoint.Height > checkpoint.Height },
+		LacksGenesis: !p.hasGenesis, GetLatestCheckpoint: p.getLatestCheckpoint,
 	}, func(isCommitted bool) {
 		if !isCommitted {
 			p.isStalled = true
@@ -60,6 +60,14 @@ func (p *pipeline) startRecordTransfer(checkpoint ledger.Checkpoint) {
 		p.outbox.SkipTo(sink.target.sequence)
 		p.setProgress(sink.target)
 	})
+}
+
+// getLatestCheckpoint is statesync.CatchUp.GetLatestCheckpoint.
+func (p *pipeline) getLatestCheckpoint() (height uint64, sink statesync.RecordSink) {
+	if !p.worker.keys.HasEpoch(p.inbox.checkpoint.KeyEpoch) {
+		return p.inbox.checkpoint.Height, nil
+	}
+	return p.inbox.checkpoint.Height, &recordSink{worker: p.worker, checkpoint: p.inbox.checkpoint}
 }
 
 // recordSink is the statesync.RecordSink of a transfer through checkpoint. That of the history has no checkpoint.

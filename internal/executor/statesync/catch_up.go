@@ -31,43 +31,56 @@ type CatchUp struct {
 	Sink             RecordSink
 	// LacksGenesis limits the transfer to a checkpoint with a base.
 	LacksGenesis bool
-	// IsOutdated reports whether a later checkpoint is stable by now.
-	IsOutdated func() bool
+	// GetLatestCheckpoint returns the height of the current stable checkpoint, and a sink that certifies its digest.
+	// That is nil if the executor lacks the checkpoint's key epoch.
+	GetLatestCheckpoint func() (height uint64, sink RecordSink)
+}
+
+// isOutdated reports whether a later checkpoint is stable by now.
+func (c CatchUp) isOutdated() bool {
+	height, _ := c.GetLatestCheckpoint()
+	return height > c.CheckpointHeight
 }
 
 // FetchState copies the checkpoint's record, then the snapshot that it certifies if that saves work and fits, and then the
-// records after the snapshot or after the progress. If no peer supplies the snapshot, it calls done without a
-// commit, and the caller must start again with its latest checkpoint.
+// records after the snapshot or after the progress. If no peer supplies the snapshot, or a later one replaces
+// the transfer, it calls done without a commit, and the caller must start again with its latest checkpoint.
 func (r *Replica) FetchState(c CatchUp, done func(isCommitted bool)) {
-	r.isFetching, r.isOutdated = true, c.IsOutdated
+	r.isFetching, r.isOutdated = true, c.isOutdated
 	r.finishCatchUp = func(isCommitted bool) {
-		r.isFetching, r.isSearching, r.transferCost = false, false, nil
+		r.isFetching, r.isSearching, r.transferCost, r.replaceableLogCost = false, false, nil, 0
 		done(isCommitted)
 	}
-	r.probeCheckpoint(c, nil)
+	r.probeCheckpoint(c, storeReports{})
 }
 
 // probeCheckpoint fetches the checkpoint's record, and continues with or without its snapshot. The snapshot must fit beside the
 // certified missing cost of all collections. The sender's store cost also covers genesis tables and replies of format 1, but
-// is unverified. If only that cost rules the snapshot out, the peers outside askedPeers are asked too.
-func (r *Replica) probeCheckpoint(c CatchUp, askedPeers []ledger.NodeID) {
+// is unverified. While too few of reports fit, the other peers are asked too.
+func (r *Replica) probeCheckpoint(c CatchUp, reports storeReports) {
 	probe := &scheduleSink{spanSink: spanSink{RecordSink: c.Sink}}
-	r.fetchRecords(recordSpan{baseHeight: c.CheckpointHeight - 1, lastHeight: c.CheckpointHeight}, probe, askedPeers, func(transfer *recordTransfer) {
+	r.fetchRecords(recordSpan{baseHeight: c.CheckpointHeight - 1, lastHeight: c.CheckpointHeight}, probe, reports.senders, func(transfer *recordTransfer) {
 		r.findStepCrossing(c, probe, func() {
 			if probe.schedule.GetCertified().GetBase() != nil || c.LacksGenesis || r.scope.getBase() != nil {
 				r.continueFromBase(c, probe.schedule)
 			} else {
-				r.continueFromGenesis(c, probe, transfer, askedPeers)
+				r.continueFromGenesis(c, probe, transfer, reports)
 			}
 		})
 	})
 }
 
 // continueFromGenesis is the rest of probeCheckpoint for a collection without a base. transfer has filled probe.
-func (r *Replica) continueFromGenesis(c CatchUp, probe *scheduleSink, transfer *recordTransfer, askedPeers []ledger.NodeID) {
+func (r *Replica) continueFromGenesis(c CatchUp, probe *scheduleSink, transfer *recordTransfer, reports storeReports) {
 	store := r.scope.store
-	r.transferCost = &transferCost{logCost: r.estimateMissingCost(c, probe), initialLogBytes: store.MeasureLogBytes(r.scope.getID())}
+	r.transferCost = &transferCost{logCost: r.estimateMissingCost(c, probe), initialLogBytes: store.MeasureLogBytes(r.scope.getID()), isCertified: true}
 	certified := probe.schedule.GetCertified()
+	if r.suppliedHeight != 0 && r.suppliedHeight != certified.GetHeight() {
+		r.abandonedCount, r.suppliedHeight = 0, 0 // The peers did supply the earlier snapshot, until this one replaced it.
+	}
+	if !r.hasExhaustedAttempts() {
+		r.replaceableLogCost = probe.schedule.GetLogCost()
+	}
 	installedHeight := r.scope.getInstalledHeight()
 	isSmaller := c.Stored.Height < r.scope.collection.GetFirstHeight() || c.StoredLogCost+certified.GetCost() < certified.GetLogCost()
 	// The history before a snapshot would follow the steps in the value log, and stay until a base has passed all of them.
@@ -79,13 +92,14 @@ func (r *Replica) continueFromGenesis(c CatchUp, probe *scheduleSink, transfer *
 		logCost, snapshotCost, writtenBytes := r.scope.measureMissingCost()
 		hasSpace := store.HasSpaceForSnapshot(certified, logCost+snapshotCost+records.ConvertBytesToCost(writtenBytes))
 		missingStoreCost := transfer.senderStoreCost - min(transfer.senderStoreCost, r.scope.measureStoreCost())
-		askedPeers = append(askedPeers, transfer.lastSender)
+		reports.addReport(transfer.lastSender, store.HasSpaceForSnapshot(certified, missingStoreCost))
 		switch {
-		case hasSpace && store.HasSpaceForSnapshot(certified, missingStoreCost):
+		case hasSpace && len(reports.fittingSenders) >= r.scope.countRequiredReports():
 			r.fetchSnapshot(c, certified, r.retryAfterAbandonment)
-		case hasSpace && len(askedPeers) < len(r.scope.peers):
-			r.probeCheckpoint(c, askedPeers)
+		case hasSpace && len(reports.senders) < len(r.scope.peers):
+			r.probeCheckpoint(c, reports)
 		default:
+			r.replaceableLogCost = 0
 			r.skipSnapshot(c)
 		}
 	})
@@ -129,7 +143,7 @@ func (r *Replica) skipSnapshot(c CatchUp) {
 		span = recordSpan{baseHeight: installedHeight, lastHeight: c.CheckpointHeight}
 	}
 	removeAbandoned := func() error { return r.scope.store.RemoveReceivedSnapshots(r.scope.getID(), c.CheckpointHeight) }
-	r.scope.runJob(removeAbandoned, func() { r.fetchLastRecords(span, c.Sink) })
+	r.scope.runJob(removeAbandoned, func() { r.fetchLastRecords(c, span, c.StoredLogCost, c.Sink) })
 }
 
 // estimateMissingCost returns the cost of the blocks from the progress to the checkpoint that probe has read. Batches
@@ -156,10 +170,13 @@ func (r *Replica) fetchSnapshot(c CatchUp, certified *wire.Snapshot, handleAband
 	}, func(isComplete bool) {
 		if isComplete {
 			logger.Info("fetched a snapshot")
-			r.fetchLastRecords(recordSpan{baseHeight: certified.Height, lastHeight: c.CheckpointHeight}, sink)
+			r.fetchLastRecords(c, recordSpan{baseHeight: certified.Height, lastHeight: c.CheckpointHeight}, certified.LogCost, sink)
 			return
 		}
 		logger.Info("abandoned a snapshot")
+		if sink.receiver != nil {
+			r.suppliedHeight = certified.Height
+		}
 		handleAbandonment()
 	})
 	if r.isSearching && len(r.scope.peers) > 0 {
@@ -169,25 +186,34 @@ func (r *Replica) fetchSnapshot(c CatchUp, certified *wire.Snapshot, handleAband
 	}
 }
 
-func (r *Replica) fetchLastRecords(span recordSpan, sink RecordSink) {
+// fetchLastRecords completes the transfer with span, before which the log has baseLogCost.
+func (r *Replica) fetchLastRecords(c CatchUp, span recordSpan, baseLogCost uint64, sink RecordSink) {
+	var watch *replacementWatch
 	finish := func(*recordTransfer) {
+		watch.stop()
 		r.abandonedCount = 0
 		removeAbandoned := func() error { return r.scope.store.RemoveReceivedSnapshots(r.scope.getID(), span.lastHeight) }
 		r.scope.runJob(removeAbandoned, func() { r.finishCatchUp(true) })
 	}
 	if r.crossesStep {
 		r.fetchSteps(span, sink, finish)
-	} else {
-		r.fetchRecords(span, sink, nil, finish)
+	} else if transfer := r.fetchRecords(span, sink, nil, finish); r.replaceableLogCost > 0 {
+		watch = r.watchForReplacement(c, transfer, baseLogCost)
+		abandon := transfer.abandon
+		transfer.abandon = func() {
+			watch.stop()
+			abandon()
+		}
 	}
 }
 
-func (r *Replica) fetchRecords(span recordSpan, sink RecordSink, avoidedPeers []ledger.NodeID, done func(finished *recordTransfer)) {
+func (r *Replica) fetchRecords(span recordSpan, sink RecordSink, avoidedPeers []ledger.NodeID, done func(finished *recordTransfer)) *recordTransfer {
 	t := &recordTransfer{scope: r.scope, priority: fetch.PriorityCatchUp, span: span, sink: sink, runPageJob: r.scope.runJob, avoidedPeers: avoidedPeers}
 	t.done = func() { done(t) }
 	t.isObsolete = func() bool { return t.isPrunedAtPeer && (r.isSearching || r.isOutdated()) }
 	t.abandon = func() { r.retryTimer.Reset(snapshotRetryDelay) }
 	t.startFetching()
+	return t
 }
 
 // scheduleSink reads the header and schedule of a span's lowest record, and stores nothing.

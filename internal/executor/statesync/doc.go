@@ -4,6 +4,7 @@
 //	genesis.go    fetches a genesis
 //	catch_up.go   fetches a snapshot and the later block records, through a stable checkpoint
 //	origin_search.go  finds an earlier base or the genesis to start from, if no peer has the certified base
+//	replacement.go  ends a slow transfer of records once a later snapshot is cheaper
 //	steps.go  stores the records of a long transfer in the order in which a retention deletes them
 //	history.go    fetches the block records before that snapshot, in the background
 //	space.go      sums and reserves the disk space that all collections still need

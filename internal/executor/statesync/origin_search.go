@@ -43,7 +43,7 @@ func (s *originSearch) tryOrigin(certified *wire.Snapshot) {
 func (s *originSearch) findPreviousBase(base *wire.Snapshot) {
 	r := s.replica
 	// The executors that have signed a later checkpoint compute its base.
-	if s.catchUp.IsOutdated() {
+	if s.catchUp.isOutdated() {
 		r.retryTimer.Reset(snapshotRetryDelay)
 		return
 	}

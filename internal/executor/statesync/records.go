@@ -70,6 +70,8 @@ type recordTransfer struct {
 	isObsolete     func() bool
 	abandon        func()
 	isPrunedAtPeer bool
+	// handleCancellation is set if cancel has found a running job.
+	handleCancellation func()
 	// requestHeight is the first record that is not completely received.
 	requestHeight uint64
 	request       *fetch.Transfer
@@ -92,6 +94,15 @@ func (t *recordTransfer) startFetching() {
 		return
 	}
 	t.requestPage()
+}
+
+// cancel ends a transfer from peers, and calls handleCancellation once no job of it runs. If that job commits the span, it calls done instead.
+func (t *recordTransfer) cancel(handleCancellation func()) {
+	if t.request.Cancel(); len(t.pages) == 0 {
+		handleCancellation()
+	} else {
+		t.handleCancellation = handleCancellation
+	}
 }
 
 func (t *recordTransfer) buildRequest(peer ledger.NodeID) *wire.RecordRequest {
@@ -191,6 +202,8 @@ func (t *recordTransfer) storeFirstPage() {
 		t.pages, t.verified = t.pages[1:], cursor
 		t.removeVerifiedPartials()
 		switch {
+		case t.handleCancellation != nil && (!isValid || cursor.height > t.span.baseHeight):
+			t.handleCancellation()
 		case !isValid:
 			t.pages, t.requestHeight = nil, cursor.height
 			t.removeInvalidPartials(page.peer)

@@ -71,6 +71,10 @@ type Replica struct {
 	isOutdated     func() bool
 	retryTimer     node.Timer
 	abandonedCount int
+	// suppliedHeight is that of the last abandoned snapshot whose chunk list a peer has supplied.
+	suppliedHeight uint64
+	// replaceableLogCost is the log's cost at the checkpoint of the running FetchState, or zero if that cannot use snapshots.
+	replaceableLogCost uint64
 }
 
 // NewReplica returns the replica of the collection of readiness. isGenesisRoot checks a root against the descriptor, also in jobs.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 )
 
@@ -19,6 +20,37 @@ type transferCost struct {
 	logCost, snapshotCost uint64
 	// initialLogBytes is the size of the value log before the transfer.
 	initialLogBytes uint64
+	// isCertified is false for a transfer from a base, whose cost is not counted.
+	isCertified bool
+}
+
+// storeReports holds the senders of the store costs that one FetchState has received, and those beside whose cost the snapshot fits.
+type storeReports struct{ senders, fittingSenders []ledger.NodeID }
+
+func (r *storeReports) addReport(sender ledger.NodeID, isFitting bool) {
+	if r.senders = append(r.senders, sender); isFitting && !slices.Contains(r.fittingSenders, sender) {
+		r.fittingSenders = append(r.fittingSenders, sender)
+	}
+}
+
+// countRequiredReports returns how many peers must report a store cost that fits. Where only those reports bound the
+// missing data, one of them must be honest. Otherwise one report suffices, so that a faulty peer cannot prevent a snapshot.
+func (s *Service) countRequiredReports() int {
+	if s.store.HasLimitedSpace() && slices.ContainsFunc(s.replicas, (*Replica).mayLackUncertifiedData) {
+		return len(s.peers)/2 + 1
+	}
+	return 1
+}
+
+// mayLackUncertifiedData reports whether the collection may lack more than measureMissingCost counts.
+func (r *Replica) mayLackUncertifiedData() bool {
+	if r.scope.collection.Format == ledger.Format1 && (r.isFetching || r.history.transfer != nil) {
+		return true // No checkpoint certifies the size of the replies in its records.
+	}
+	if r.transferCost != nil {
+		return !r.transferCost.isCertified
+	}
+	return r.isFetching || r.readiness.isActive && !r.readiness.answers.HasQuorum()
 }
 
 // measureMissingCost returns the certified cost of what the running transfers and the history gaps of all collections still lack.
