@@ -32,11 +32,8 @@ func (b *servingBudget) chargeCost(now time.Time, cost time.Duration) time.Durat
 }
 
 // estimateCost returns the cost of an answer to valueCount encapsulations, of which storedCount were not in memory.
-func estimateCost(valueCount, storedCount int, elapsed time.Duration) time.Duration {
+// loadTime is the duration of the job if that has loaded a block, and otherwise zero.
+func estimateCost(valueCount, storedCount int, loadTime time.Duration) time.Duration {
 	cost := proofCost + time.Duration(valueCount)*provenValueCost + time.Duration(storedCount)*computedValueCost
-	if storedCount > 0 {
-		// The size of the stored block is unknown here.
-		return max(cost, min(elapsed, maxLoadCost))
-	}
-	return cost
+	return max(cost, min(loadTime, maxLoadCost)) // The size of the stored block is unknown here.
 }

@@ -71,6 +71,8 @@ type peer struct {
 	requests    []*request
 	isServed    bool
 	budget      servingBudget
+	// loaded is the last stored block that a request of this peer has needed.
+	loaded loadedBlock
 	// absenceCount is the number of jobs that have derived sessions without its values, since its last timely one.
 	absenceCount int
 	// pauseTimer runs while the budget is exhausted.

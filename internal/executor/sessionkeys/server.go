@@ -3,6 +3,7 @@ package sessionkeys
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/ledger"
@@ -16,6 +17,14 @@ const maxQueuedRequests = 1024
 // request is a well-formed wire.PartialRequest.
 type request struct {
 	sharing        sharing
+	height         uint64
+	encapsulations []seal.Encapsulation
+}
+
+// loadedBlock holds the encapsulations of a stored block. The budget charges a load with its measured time, which
+// includes the wait for a processor, so the many requests for one block must share one load.
+type loadedBlock struct {
+	key            *Key
 	height         uint64
 	encapsulations []seal.Encapsulation
 }
@@ -60,8 +69,21 @@ func (x *Exchange) serveNextRequest(to *peer) {
 	}
 	var answer *wire.Message
 	var err error
-	startedAt, unstored := x.env.Now(), next.sharing.key.ListUnstoredEncapsulations(next.height)
-	x.env.RunAsync(func() { answer, err = next.buildAnswer(known, unknown, unstored) }, func() {
+	startedAt, committed := x.env.Now(), next.sharing.key.ListUnstoredEncapsulations(next.height)
+	if len(committed) == 0 && to.loaded.key == next.sharing.key && to.loaded.height == next.height {
+		committed = to.loaded.encapsulations
+	}
+	needsLoad := len(unknown) > 0 && len(committed) == 0
+	x.env.RunAsync(func() {
+		if needsLoad {
+			var concatenated []byte
+			concatenated, err = next.sharing.key.LoadEncapsulations(next.height)
+			committed = splitPoints(concatenated)
+		}
+		if err == nil {
+			answer = next.buildAnswer(known, unknown, committed)
+		}
+	}, func() {
 		if err != nil && requesterror.Handle(x.env, to.id, fmt.Errorf("load the encapsulations of block %d: %w", next.height, err)) {
 			return
 		}
@@ -70,7 +92,14 @@ func (x *Exchange) serveNextRequest(to *peer) {
 		}
 		to.isServed = false
 		now := x.env.Now()
-		if pause := to.budget.chargeCost(now, estimateCost(len(next.encapsulations), len(unknown), now.Sub(startedAt))); pause > 0 {
+		var loadTime time.Duration
+		if needsLoad && err == nil {
+			to.loaded = loadedBlock{next.sharing.key, next.height, committed}
+		}
+		if needsLoad {
+			loadTime = now.Sub(startedAt)
+		}
+		if pause := to.budget.chargeCost(now, estimateCost(len(next.encapsulations), len(unknown), loadTime)); pause > 0 {
 			to.pauseTimer.Reset(pause)
 		}
 		x.serveNextRequest(to)
@@ -78,16 +107,8 @@ func (x *Exchange) serveNextRequest(to *peer) {
 	to.requests = slices.Delete(to.requests, 0, 1)
 }
 
-// buildAnswer proves the known values, and those of the unknown encapsulations that the block has. It loads the
-// block if committed is empty, and returns nil if there are no values.
-func (r *request) buildAnswer(known []*ownValues, unknown, committed []seal.Encapsulation) (*wire.Message, error) {
-	if len(unknown) > 0 && len(committed) == 0 {
-		concatenated, err := r.sharing.key.LoadEncapsulations(r.height)
-		if err != nil {
-			return nil, err
-		}
-		committed = splitPoints(concatenated)
-	}
+// buildAnswer proves the known values, and those of the unknown encapsulations that are among committed. It returns nil if there are no values.
+func (r *request) buildAnswer(known []*ownValues, unknown, committed []seal.Encapsulation) *wire.Message {
 	for _, encapsulation := range unknown {
 		if slices.Contains(committed, encapsulation) {
 			known = append(known, computeOwnValues(r.sharing.key, encapsulation))
@@ -97,5 +118,5 @@ func (r *request) buildAnswer(known []*ownValues, unknown, committed []seal.Enca
 	if valid := listValid(known); len(valid) > 0 {
 		answer = r.sharing.buildValues(valid, true)
 	}
-	return answer, nil
+	return answer
 }
