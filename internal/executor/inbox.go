@@ -50,6 +50,8 @@ type filterState struct {
 	bufferedBytes int
 	// announcedEnd is the lowest end in the filter's probes, or 0 before the first.
 	announcedEnd uint64
+	// awaitsRewind is true from a probe until the answer that lets the filter resume.
+	awaitsRewind bool
 }
 
 // inbox buffers a collection's deliveries and tracks its stable checkpoint.
@@ -125,7 +127,7 @@ func (i *inbox) addCopy(filter ledger.NodeID, delivery *wire.Delivery) bool {
 		pending = &pendingBlock{arrivalTime: now, stageStart: now}
 		i.pending[header.Height] = pending
 	}
-	if pending.block != nil || slices.ContainsFunc(pending.copies, func(c deliveryCopy) bool { return c.filter == filter }) {
+	if pending.block != nil || pending.hasCopyFrom(filter) {
 		return false
 	}
 	delivery = pending.copyDelivery(delivery, complete)
@@ -282,7 +284,27 @@ func (i *inbox) handleProbe(filter ledger.NodeID, probe *wire.Probe) {
 			node.StartTimer(i.announcementTimer, announcementTimeout)
 		}
 	}
+	state.awaitsRewind = true
+	if !i.requestRewind(filter) {
+		i.receiver.SendAck(filter, func(*wire.Ack) {})
+	}
+}
+
+// requestRewind answers the filter's probe, unless the inbox still holds that filter's copy of the next block. After a timeout, the answer
+// makes the filter repeat every unprepared block. A slow executor would then spend its time on blocks that it already has.
+func (i *inbox) requestRewind(filter ledger.NodeID) (isRequested bool) {
+	state := &i.filters[filter.Index()]
+	if !state.awaitsRewind || i.pending[i.getAckedNext()].hasCopyFrom(filter) {
+		return false
+	}
+	state.awaitsRewind = false
 	i.receiver.AnswerProbe(filter, nil)
+	return true
+}
+
+// hasCopyFrom may be called on nil.
+func (p *pendingBlock) hasCopyFrom(filter ledger.NodeID) bool {
+	return p != nil && slices.ContainsFunc(p.copies, func(c deliveryCopy) bool { return c.filter == filter })
 }
 
 // isCaughtUp reports whether height covers what every filter announced when it

@@ -218,6 +218,9 @@ func (p *pipeline) advance() {
 	}
 	p.advanceUnstoredBlocks()
 	p.startPreparations()
+	for _, filter := range p.filters {
+		p.inbox.requestRewind(filter)
+	}
 	p.replica.AdvanceBackgroundWork(p.progress.schedule, p.progress.logCost)
 	if p.hasWholeHistory() {
 		p.readiness.Advance(p.progress.height)

@@ -48,7 +48,7 @@ func TestLaggingExecutorIsNotReady(t *testing.T) {
 	s := newScenario(t, 0, topology)
 	collection, slow, peer := s.FindCollection("a"), s.GetNode(firstCluster.Executor(0)), s.GetNode(firstCluster.Executor(1))
 	s.startNodes()
-	slow.Host.SetEventCost(3 * time.Millisecond)
+	slow.Host.SetEventCost(11 * time.Millisecond)
 	s.runDenseLoad(collection, 17*time.Second)
 	status := s.getStatus(slow.ID, collection)
 	s.requireTrue(!slow.GetStatus().Ready && status.WaitingFor != "", "the executor is ready at block %d of %d", status.Height, s.getTip(collection).Height)
