@@ -48,11 +48,21 @@ func TestLaggingExecutorIsNotReady(t *testing.T) {
 	s := newScenario(t, 0, topology)
 	collection, slow, peer := s.FindCollection("a"), s.GetNode(firstCluster.Executor(0)), s.GetNode(firstCluster.Executor(1))
 	s.startNodes()
-	slow.Host.SetEventCost(11 * time.Millisecond)
-	s.runDenseLoad(collection, 17*time.Second)
+	slow.Host.SetEventCost(6 * time.Millisecond)
+	// checkpointHeights holds the stable checkpoint that the executor knew after each second.
+	const maxLagSeconds = 11
+	var checkpointHeights []uint64
+	wasUnready := false
+	for second := range 17 {
+		s.runDenseLoad(collection, time.Second)
+		status, isReady := s.getStatus(slow.ID, collection), slow.GetStatus().Ready
+		checkpointHeights, wasUnready = append(checkpointHeights, status.CheckpointHeight), wasUnready || !isReady
+		isLagging := second >= maxLagSeconds && status.Height < checkpointHeights[second-maxLagSeconds]
+		s.requireTrue(!isLagging || !isReady && status.WaitingFor != "", "the executor is ready at block %d of %d", status.Height, s.getTip(collection).Height)
+		s.requireTrue(peer.GetStatus().Ready, "its peer is not ready")
+	}
+	s.requireTrue(wasUnready, "the executor has always been ready")
 	status := s.getStatus(slow.ID, collection)
-	s.requireTrue(!slow.GetStatus().Ready && status.WaitingFor != "", "the executor is ready at block %d of %d", status.Height, s.getTip(collection).Height)
-	s.requireTrue(peer.GetStatus().Ready, "its peer is not ready")
 	s.runDenseLoad(collection, 20*time.Second)
 	height := s.getStatus(slow.ID, collection).Height
 	s.requireTrue(height >= status.CheckpointHeight, "the executor is at block %d, 20 s after the checkpoint at %d", height, status.CheckpointHeight)

@@ -44,6 +44,6 @@ without a backlog. It was tested against a model of the executors, and the flood
 - Sessions are not declared. A submission with a new session costs about three times its nominal work, which the slowdown of 4 covers.
 
 **Lead.** With and without the change, one cluster's executors sometimes made almost no progress on the backlog for 30 s or more, at
-low processor use. The budget for serving a peer's requests may be the cause.
+low processor use. [The budget for serving a peer's requests](../overload/busy-executor-serves-sessions-slowly.md) could cause that.
 
 **Tests.** `TestBacklogOfSessionsLeavesProcessorsToOtherCollections`, and `TestFaultyOrdererCannotOutrunExecution`.

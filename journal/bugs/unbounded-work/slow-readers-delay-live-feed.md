@@ -14,3 +14,4 @@
 - [Preemption](../../gateway-preemption.md) bounds the wait for bytes (`TestSlowConsumersDoNotDelayFastOne`), but a live change still took up to 13 s on real processes,
   and up to 3.6 s with the SDK's size classes.
   We infer that it waits for a fetch slot and behind the other pages at the ledger. No test shows that.
+- A feed that has caught up now has fetch slots of its own. `TestKnownBugSlowReadersDelayLiveFeed` shows that a large change still waits 1 s for bytes.
