@@ -103,7 +103,7 @@ func (t *route) fitIntoWindow(r *request, now time.Time) {
 	if r.sealed != nil {
 		return
 	}
-	window, calls := &t.window.bytes, r.calls
+	window, calls := &t.getWindow(r).bytes, r.calls
 	var lateCalls []*call
 	r.calls = calls[:0]
 	for index, addedBytes := 0, 0; index < len(calls); index++ {

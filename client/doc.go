@@ -39,7 +39,8 @@
 // transactions for a small fraction of the current latency.
 //
 // Each shard of each collection has its own queue and congestion window, so an overloaded shard delays no
-// other. Transactions of similar size leave oldest first, and small ones pass a backlog of large ones.
+// other. Dependency reads have a second window, so those that wait for a lag delay no transaction without a read.
+// Transactions of similar size leave oldest first, and small ones pass a backlog of large ones.
 // A transaction is signed only when the window admits it, so that it does not expire in the queue. On a slow
 // link, the client holds back a transaction that would spend most of its timeout behind others. That
 // transaction then ends as not sent, instead of unknown.

@@ -178,6 +178,8 @@ func (e *engine) addCollections(keyLease time.Duration) {
 				requests: make(map[ledger.SubmissionID]*request),
 				queue:    sendQueue{packer: packer{senders: make(map[batchKey]*sender)}},
 				window:   congestionWindow{limit: ordererQuota, maxLimit: float64(ordererQuota * (len(c.links) - c.faultBound))},
+				// The reads leave the quota of at least one orderer to the other transactions.
+				readWindow: congestionWindow{limit: ordererQuota, maxLimit: float64(ordererQuota * max(len(c.links)-c.faultBound-1, 1))},
 				selector: ordererSelector{
 					links:          c.links,
 					pings:          &c.pings,

@@ -70,7 +70,9 @@ func (c *call) buildBatchKey(isCrossShard bool) batchKey {
 // takes whatever its identity added before it was signed.
 type sendQueue struct {
 	waiting requestHeap
-	packer  packer
+	// blockedReads holds the dependency reads that have reached the head of waiting while their window was closed.
+	blockedReads requestHeap
+	packer       packer
 	// delayed holds the requests that rejoin waiting at their readyAt.
 	delayed []*request
 	// renewed holds the requests that are in the window, and need a new signature.
@@ -132,7 +134,7 @@ func (t *route) addRetry(r *request) {
 
 // canSend holds only while an orderer is connected, so that calls stay "not sent" until then.
 func (t *route) canSend(now time.Time) bool {
-	return len(t.queue.waiting) > 0 && t.window.isOpen(now) && t.selector.selectLink(now, 0) != nil &&
+	return len(t.queue.waiting) > 0 && t.getWindow(t.queue.waiting[0]).isOpen(now) && t.selector.selectLink(now, 0) != nil &&
 		!t.isAwaitingKey(t.queue.waiting[0], now)
 }
 
@@ -142,7 +144,7 @@ func (t *route) scheduleFlush(now time.Time) {
 	if q.packer.releaseCollected(&q.waiting, now); len(q.packer.collecting) > 0 {
 		t.delayFlush(q.packer.collecting[0].readyAt, now)
 	}
-	if len(q.waiting) > 0 {
+	if t.updateBlockedReads(now); len(q.waiting) > 0 {
 		t.requestKeyReports(now)
 	}
 	unassignedCount := len(q.waiting) + len(q.renewed) - q.flushCount*requestsPerFlush
@@ -237,7 +239,10 @@ func (t *route) takeUnsealed(requests []*request) []*request {
 	renewedCount := min(len(t.queue.renewed), cap(requests)-len(requests))
 	requests = append(requests, t.queue.renewed[:renewedCount]...)
 	t.queue.renewed = slices.Delete(t.queue.renewed, 0, renewedCount)
-	for takenCount := len(requests); takenCount < cap(requests) && t.canSend(now); takenCount++ {
+	for takenCount := len(requests); takenCount < cap(requests); takenCount++ {
+		if t.updateBlockedReads(now); !t.canSend(now) {
+			break
+		}
 		oldest := t.queue.waiting[0]
 		if len(requests) > 0 && requests[len(requests)-1].batchKey == oldest.batchKey && oldest.isOpen() {
 			break
@@ -281,10 +286,13 @@ func (t *route) scanQueue(now time.Time) {
 		}
 		return isDue || removeIfStopped(r)
 	})
-	if q.skippedScanCount++; q.skippedScanCount > len(q.waiting)/waitingPerScan {
-		previousCount := len(q.waiting)
-		if q.waiting, q.skippedScanCount = slices.DeleteFunc(q.waiting, removeIfStopped), 0; len(q.waiting) < previousCount {
-			heap.Init(&q.waiting)
+	if q.skippedScanCount++; q.skippedScanCount > (len(q.waiting)+len(q.blockedReads))/waitingPerScan {
+		q.skippedScanCount = 0
+		for _, requests := range []*requestHeap{&q.waiting, &q.blockedReads} {
+			previousCount := len(*requests)
+			if *requests = slices.DeleteFunc(*requests, removeIfStopped); len(*requests) < previousCount {
+				heap.Init(requests)
+			}
 		}
 	}
 }

@@ -40,12 +40,12 @@ type route struct {
 	isClosed     bool
 	isProbingKey bool
 	// requests holds the sealed requests, including those that are back in queue.
-	requests map[ledger.SubmissionID]*request
-	queue    sendQueue
-	window   congestionWindow
-	selector ordererSelector
-	retries  retryPolicy
-	sizer    resultSizer
+	requests           map[ledger.SubmissionID]*request
+	queue              sendQueue
+	window, readWindow congestionWindow
+	selector           ordererSelector
+	retries            retryPolicy
+	sizer              resultSizer
 
 	lastScan windowScan
 }
@@ -57,7 +57,7 @@ type windowScan struct {
 	hasOverdue, hasUnsent   bool
 }
 
-// getSubmissionShare returns r's part of submissionCount. A dependency read has none, so that stalled ones do not close the window.
+// getSubmissionShare returns r's part of submissionCount. A dependency read has none, so that stalled ones do not close the window of other dependencies' reads.
 func (r *request) getSubmissionShare() int {
 	if r.windowShare == 0 || r.dependencyIDs != "" {
 		return 0
@@ -67,16 +67,18 @@ func (r *request) getSubmissionShare() int {
 
 func (t *route) enterWindow(r *request, now time.Time) {
 	r.windowShare = len(r.calls)
-	r.entry = t.window.bytes.addEntry(countTransferBytes(r.calls...), now)
-	t.window.inFlightCount += r.windowShare
-	t.window.submissionCount += r.getSubmissionShare()
-	t.window.peakCount = max(t.window.peakCount, t.window.inFlightCount)
+	window := t.getWindow(r)
+	r.entry = window.bytes.addEntry(countTransferBytes(r.calls...), now)
+	window.inFlightCount += r.windowShare
+	window.submissionCount += r.getSubmissionShare()
+	window.peakCount = max(window.peakCount, window.inFlightCount)
 }
 
 func (t *route) leaveWindow(r *request) {
-	t.window.submissionCount -= r.getSubmissionShare()
-	t.window.inFlightCount -= r.windowShare
-	t.window.bytes.removeEntry(r.entry)
+	window := t.getWindow(r)
+	window.submissionCount -= r.getSubmissionShare()
+	window.inFlightCount -= r.windowShare
+	window.bytes.removeEntry(r.entry)
 	t.assignLink(r, nil)
 	r.windowShare, r.entry, r.failedBy = 0, windowEntry{}, 0
 }
@@ -109,7 +111,7 @@ func (t *route) returnToQueue(r *request, now time.Time) {
 		return
 	}
 	heap.Push(&t.queue.waiting, r)
-	t.window.recordRejection(now)
+	t.getWindow(r).recordRejection(now)
 }
 
 // resendRequest is sendRequest, unless r needs a new signature: because it is about to
@@ -170,8 +172,9 @@ func (t *route) removeAnswered(r *request, from *link, replies []submission.Rece
 	}
 	t.selector.recordAnswer(from, sentAt, r.timeoutCount > 0 && r.link != from)
 	t.retries.recordAnswer(sentAt, now)
+	window := t.getWindow(r)
 	if r.windowShare > 0 {
-		t.window.bytes.recordAnswer(r.entry, now)
+		window.bytes.recordAnswer(r.entry, now)
 	}
 	overBudgetCount := 0
 	for index, pending := range r.calls {
@@ -189,9 +192,9 @@ func (t *route) removeAnswered(r *request, from *link, replies []submission.Rece
 		}
 	}
 	t.removeRequest(r)
-	t.window.rates.recordAnswer(len(r.calls)-overBudgetCount, now)
-	t.window.resumeAfterRejections(sentAt, t.retries.latency.GetSmoothed())
-	t.window.recordAnswer(len(r.calls), overBudgetCount)
+	window.rates.recordAnswer(len(r.calls)-overBudgetCount, now)
+	window.resumeAfterRejections(sentAt, t.retries.latency.GetSmoothed())
+	window.recordAnswer(len(r.calls), overBudgetCount)
 	return true
 }
 
@@ -241,7 +244,7 @@ func (t *route) handleRejection(from *link, rejection *wire.Rejection) {
 	switch reason {
 	case ReasonMinimumNotReached:
 		// The link has carried the request, and its repetitions must leave room for others.
-		t.window.bytes.recordTransfer(r.entry, now)
+		t.getWindow(r).bytes.recordTransfer(r.entry, now)
 	case ReasonOverloaded:
 		if (r.failedBy | from.bit).countMembers() > t.cluster.faultBound {
 			t.returnToQueue(r, now)
@@ -280,7 +283,7 @@ func (t *route) handleLinkChange(changed *link, isBroken bool) {
 func (t *route) scanRequests() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(t.requests)+len(t.queue.waiting)+len(t.queue.delayed)+len(t.queue.renewed) == 0 {
+	if len(t.requests)+len(t.queue.waiting)+len(t.queue.blockedReads)+len(t.queue.delayed)+len(t.queue.renewed) == 0 {
 		return
 	}
 	now := time.Now()
@@ -392,7 +395,7 @@ func (t *route) stopCalls(r *request, now time.Time) (stoppedCount int) {
 
 func (t *route) close() {
 	t.mutex.Lock()
-	requests := slices.Concat(t.queue.waiting, t.queue.packer.collecting, t.queue.delayed, t.queue.renewed)
+	requests := slices.Concat(t.queue.waiting, t.queue.blockedReads, t.queue.packer.collecting, t.queue.delayed, t.queue.renewed)
 	requests = slices.DeleteFunc(requests, func(r *request) bool { return r.isRemoved })
 	for _, r := range t.requests {
 		requests = append(requests, r)

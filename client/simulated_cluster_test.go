@@ -37,6 +37,8 @@ type simulatedCluster struct {
 	staleOrdererCount int
 	// editAnswer, if set, may modify each answer, which may be nil.
 	editAnswer func(*wire.Message)
+	// readLag is added to the latency of each submission that reads a dependency.
+	readLag time.Duration
 }
 
 type simulatedConnection struct {
@@ -114,6 +116,9 @@ func (c *simulatedConnection) SendPaced(message *wire.Message, _ time.Duration) 
 		if answer.GetReceipts() != nil {
 			latency = simulatedLatency
 		}
+		if cluster.readLag > 0 && hasMinimums(message.GetSubmission()) {
+			latency += cluster.readLag
+		}
 	}
 	if cluster.editAnswer != nil {
 		cluster.editAnswer(answer)
@@ -122,6 +127,12 @@ func (c *simulatedConnection) SendPaced(message *wire.Message, _ time.Duration) 
 		time.AfterFunc(latency+cluster.getDelay(c.index), func() { c.outbound <- answer })
 	}
 	return nil
+}
+
+func hasMinimums(encoded []byte) bool {
+	var body wire.Submission
+	var envelope wire.Envelope
+	return body.UnmarshalVT(encoded) == nil && envelope.UnmarshalVT(body.Envelope) == nil && len(envelope.Minimums) > 0
 }
 
 func (c *simulatedConnection) Receive() (*wire.Message, error) {
