@@ -128,7 +128,18 @@ func (w *worker) hasPassedBase(header, last *ledger.Header, base *wire.Snapshot)
 	}
 	// Vectors never decrease. A dependent that cannot read the collection only has to be at a later time.
 	position, _ := header.GetVector().FindPosition(w.collection.ID)
-	return position >= base.Base.Position || !w.mayBeReadAfter(header, last) && header.TimestampNs > base.Base.TimestampNs+2*int64(ledger.MaxClockError)
+	return position >= base.Base.Position || !w.mayBeReadAfter(header, last) && isAfterScheduling(header, last, base)
+}
+
+// isAfterScheduling reports whether a dependent's header was proposed well after base was scheduled. The two logs' timestamps
+// must be from the same clock for that, so it allows for a jump or a step back in the log that ends with last.
+func isAfterScheduling(header, last *ledger.Header, base *wire.Snapshot) bool {
+	const margin = 2 * int64(ledger.MaxClockError)
+	// The log time hardly follows a jump, so the second term is the time of the scheduling by the present clock.
+	scheduledNs := max(base.Base.TimestampNs, int64(base.LogSeconds)*int64(time.Second)-last.LogTimeOffsetNs)
+	// The orderers' probes keep last recent. A header that is far ahead of it may be from before a step back.
+	mayPrecedeStepBack := last.ClockEra > 0 && last.VersionRetention.GetSeconds() > 0 && header.TimestampNs > last.TimestampNs+int64(ledger.MaxLogTimeStep)+margin
+	return header.TimestampNs > scheduledNs+margin && !mayPrecedeStepBack
 }
 
 // minOmittingQuorum is the size of the smallest quorum that omits a member.

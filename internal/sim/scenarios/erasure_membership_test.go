@@ -8,6 +8,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // The removed members b, c and d are a quorum of the dependent, in which they can still read the collection.
@@ -42,4 +43,28 @@ func TestErasureResumesAfterCorrectedClockError(t *testing.T) {
 	s.setOrdererClocks(0)
 	position := s.getCommittedTip(all).GetLastPosition()
 	s.requireNoError(s.RunUntil(10*time.Minute, "the erasure", func() bool { return s.getStatus(executor, all).ErasedPosition >= position }))
+}
+
+// The dependent's last checkpoint at company 1 precedes a read, but its timestamp follows that of a base from a clock that is behind.
+func TestClockThatIsBehindReleasesNoVersionThatADependentReads(t *testing.T) {
+	s := startSingleNodeTiers(t, ledger.CurrentFormat, "a+b+c", "a+c")
+	all, dependent, executor := s.FindCollection("a+b+c"), s.FindCollection("a+c"), firstCluster.Executor(0)
+	s.commitBlocks(all, 1)
+	for s.getStatus(executor, dependent).CheckpointHeight == 0 {
+		s.passCheckpoints(dependent, 1)
+	}
+	s.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
+		return to == executor && message.Collection == uint64(dependent.ID) && hasDelivery(message)
+	}
+	s.requireApplied(s.submitCopy(3, dependent, all))
+	s.commitBlocks(all, 2)
+	s.removeAllBut(all, 1, 2)
+	s.setOrdererClocks(-100 * 24 * time.Hour)
+	s.retainVersions(2*time.Second, 1, 2)
+	s.runFor(3 * time.Minute)
+	s.requireTrue(s.getStatus(ledger.ClusterID{Company: 2}.Executor(0), all).ErasedPosition > 0, "company 2 has installed no base")
+	s.requireTrue(s.getStatus(executor, all).ErasedPosition == 0, "the executor has deleted versions that the dependent has yet to read")
+	s.setOrdererClocks(0)
+	s.isDropped = nil
+	s.requireNoError(s.RunUntil(10*time.Minute, "the erasure", func() bool { return s.getStatus(executor, all).ErasedPosition > 0 }))
 }
