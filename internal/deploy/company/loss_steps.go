@@ -24,7 +24,7 @@ func (d *Directory) recordLaterRevisions(files []string) error {
 	for _, path := range files {
 		state, err := nodestate.Load(path, member.Directory)
 		if (err == nil || errors.Is(err, transport.ErrLaterGeneration)) && state.Node.Cluster().Company == member.GetID() &&
-			state.Revision > d.state.Revision+d.state.RevisionGap {
+			(state.Revision > d.state.Revision+d.state.RevisionGap || d.isFromOtherCopy(state)) {
 			later[uint32(state.Node)] = state.Revision
 		}
 	}
@@ -33,6 +33,24 @@ func (d *Directory) recordLaterRevisions(files []string) error {
 	}
 	d.state.LaterRevisions = later
 	return cmp.Or(d.saveState(), d.checkCurrent())
+}
+
+// isFromOtherCopy reports whether state has this directory's revision, but from an update that another copy has written.
+func (d *Directory) isFromOtherCopy(state nodestate.State) bool {
+	return state.Revision == d.state.Revision && transport.HasOtherRevisionTag(state.Certificate, state.Node, 0, d.state.RevisionTags)
+}
+
+// maxSkippedClaimCount bounds the revisions that one update skips because of a node's state, which may be false.
+const maxSkippedClaimCount = 16
+
+// computeNextRevision also exceeds LaterRevisions, since a node refuses an update with a revision that it has reached.
+func (d *Directory) computeNextRevision() uint64 {
+	issued := d.state.Revision + d.state.RevisionGap
+	last := issued
+	for _, revision := range d.state.LaterRevisions {
+		last = max(last, min(revision, issued+maxSkippedClaimCount))
+	}
+	return last + 1
 }
 
 // checkCurrent fails once more nodes of one tier of a cluster have signed a later revision than can be faulty.

@@ -20,7 +20,7 @@ func TestOldCopyNamesItsRecoveryAndRefusesOtherSteps(t *testing.T) {
 
 	// One executor may be faulty.
 	c.requireError(c.confirmStates("second"), "revision above")
-	c.requireNextSteps()
+	c.requireNextSteps("confirm the other nodes' states")
 	c.requireNoError(os.RemoveAll(filepath.Join(c.root, "first", firstExecutor)))
 	c.requireError(c.confirmStates("first"), "it is an old copy")
 	c.requireNextSteps("each of " + strings.Join(allOrderers, ", ") + ", and for the output")

@@ -54,6 +54,8 @@ func (d *Directory) storeStates(files []string) (nodeCount int, _ error) {
 		case state.Revision > d.state.Revision+d.state.RevisionGap:
 			return 0, fmt.Errorf("%s has a revision above this directory's, which is %d; if the directory is an old copy, "+
 				"restore the latest one or run \"cordon company recover\"", path, d.state.Revision)
+		case d.isFromOtherCopy(state):
+			return 0, fmt.Errorf("%s has revision %d from another copy of this directory; follow \"cordon company status\"", path, state.Revision)
 		case found && state.Revision < stored.Revision:
 			d.warnings = append(d.warnings, fmt.Sprintf("ignored %s, since its node has confirmed the later revision %d", path, stored.Revision))
 			continue
@@ -94,7 +96,7 @@ func (d *Directory) storeNodeState(state nodestate.State, directory *ledger.Dire
 	if d.state.NodeStates == nil {
 		d.state.NodeStates = map[uint32]confirmedState{}
 	}
-	state.Collections, state.Export = collections, nil
+	state.Collections, state.Export, state.Certificate = collections, nil, nil
 	d.state.NodeStates[uint32(state.Node)] = confirmedState{state, d.getCertificateGeneration(state.Node), d.env.Now.UTC()}
 }
 

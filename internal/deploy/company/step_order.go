@@ -146,6 +146,9 @@ func (d *Directory) ListNextSteps() (steps []string, _ error) {
 	if slices.ContainsFunc(nodes, d.hasKey) {
 		return append(steps, `write the remaining nodes' bundles with "cordon company bundle"`), nil
 	}
+	ahead := slices.DeleteFunc(slices.Clone(nodes), func(node ledger.NodeID) bool { return d.state.LaterRevisions[uint32(node)] == 0 })
+	addStep(len(ahead) > 0, `an update that this directory lacks is on %s; confirm the other nodes' states, and then run "cordon company update"`,
+		d.formatNodeNames(ahead))
 	behind := d.listUnconfirmedNodes(nodes, d.state.Revision)
 	addStep(len(behind) > 0 && d.state.Revision > 0 && d.state.ShareSwitch == nil && d.state.RevisionGap == 0,
 		`apply revision %d, and pass the states to "cordon company confirm": %s; if an update is lost, %s`,

@@ -150,7 +150,7 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 }
 
 func (d *Directory) advanceRevision() error {
-	d.state.Revision, d.state.RevisionGap, d.state.LaterRevisions = d.state.Revision+d.state.RevisionGap+1, 0, nil
+	d.state.Revision, d.state.RevisionGap, d.state.LaterRevisions = d.computeNextRevision(), 0, nil
 	d.company.TLSAuthority.Revision = d.state.Revision
 	d.recordIssuedRetentions(d.state.Revision)
 	return d.addRevisionTag()

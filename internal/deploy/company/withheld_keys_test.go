@@ -136,7 +136,16 @@ func TestShareOfAnotherKeyOrDamagedShareConfirmsNothing(t *testing.T) {
 	c.requireApprovedEpochs(firstOrderer)
 
 	c.replaceTree(companyPath, backupPath)
-	c.requireNoError(errors.Join(c.rotateKeys("a", "a"), c.writeUpdates("lost"), c.confirmStates("first")))
+	c.requireNoError(errors.Join(c.rotateKeys("a", "a"), c.writeUpdates("lost")))
+	c.replaceTree(backupPath, companyPath)
+	c.requireError(c.confirmStates("first"), "it is an old copy")
+	// Without revision tags, as after an update by v0.3.0, only the public key distinguishes the two rotations.
+	c.replaceTree(companyPath, backupPath)
+	c.runSteps("a", func(d *Directory) error {
+		d.state.RevisionTags = nil
+		return d.saveState()
+	})
+	c.requireNoError(c.confirmStates("first"))
 	c.updateNodes("another-key", allOrderers[1])
 	c.requireApprovedEpochs(allOrderers[1])
 }

@@ -91,6 +91,7 @@ func decodeState(content []byte, directory *ledger.Directory) (State, error) {
 	if !isDecoded || signed.FormatVersion != formatVersion {
 		return State{}, errors.New("it is not a complete node state from \"cordon node apply\" or \"cordon node state\"")
 	}
+	signed.State.Certificate = signed.Certificate
 	if err := transport.VerifyNodeSignature(directory, signed.State.Node, signed.Certificate, frameState(signed.State), signed.Signature); errors.Is(err, transport.ErrLaterGeneration) {
 		return signed.State, cmp.Or(signed.State.checkFields(), err)
 	} else if err != nil {

@@ -36,6 +36,8 @@ type State struct {
 	Collections []Collection `json:"collections"`
 	// Export is set only by WriteExport.
 	Export *Export `json:"export,omitempty"`
+	// Certificate is set only by Load, to the one with which the node has signed the state.
+	Certificate []byte `json:"-"`
 }
 
 // Collection is the state of one collection in the node's configuration.
