@@ -25,6 +25,8 @@ while their log has the departure. That departure left the signer before this cl
 | The departure in an ordinary record | A send declares only its own keys, so it could not read that |
 
 **Cost.** A transfer into a shared collection takes one more query, before the attestation. Each query for a message writes a marker.
+Two alternating runs of `BenchmarkTransfer` each, on four cores of a machine with a load average over 160, could not resolve the cost. A small transfer through the SDK took 229 and 280 ms before, and 234 and 527 ms after.
+One client settled 295 and 285 a second before, and 285 and 235 after. One relay settled 121 and 110, and then 101 and 106.
 
 **What no design settles.** A message that the signer has attested, and whose verdict it never saw: only the destination's remaining members know whether it arrived, and the source trusts none of them.
 The markers are per channel, so a message that was open during the signer's last query counts as attested too. If the signer has left the source without a departure from the destination, its closure can commit a query that the other members drop,
