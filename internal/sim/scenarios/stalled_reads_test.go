@@ -83,7 +83,7 @@ func TestStalledReadsLeaveRoomForOtherTransactions(t *testing.T) {
 }
 
 // All disks of the cluster without the seat return to an earlier state, which exceeds the fault bounds.
-// No answer could then be right. See journal/bugs/coupled-progress/restored-shard-stops-healthy-shards.md.
+// The intact shard executes in the order of the log, so it also stops for its own keys. See journal/bugs/coupled-progress/restored-shard-stops-healthy-shards.md.
 func TestRestoredShardStopsOtherShardsAtTheFirstCrossShardTransaction(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t, 0, sim.NewTopology(2, 1, 0, 0, "a"))
