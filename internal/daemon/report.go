@@ -113,9 +113,6 @@ func (c configuration) buildReport(store kv.Store, running *runningNode, copySto
 	if running == nil {
 		running = &runningNode{records: records.NewStore(store)}
 	}
-	wrapError := func(collectionName string, err error) error {
-		return fmt.Errorf("collection %q: %w; use another node of this cluster and tier", collectionName, err)
-	}
 	report := &wire.StoreReport{Node: c.config.Node, AuthorityKey: findOwnCompany(c.config).AuthorityKey, TimeNs: time.Now().UnixNano()}
 	for _, collection := range c.directory.Collections {
 		var part *wire.CollectionReport
@@ -126,30 +123,43 @@ func (c configuration) buildReport(store kv.Store, running *runningNode, copySto
 			continue
 		}
 		if err != nil {
-			return nil, wrapError(collection.Name, err)
+			return nil, explainReportError(collection.Name, err)
 		}
 		part.Name, report.Collections = collection.Name, append(report.Collections, part)
 	}
 	if err := copyStore(); err != nil {
 		return nil, err
 	}
-	for _, part := range slices.Clone(report.Collections) {
-		if self.Role() != ledger.RoleExecutor {
-			break
-		}
-		err := executor.ReportRestoreLimits(running.records, c.directory, c.directory.FindCollection(ledger.CollectionID(part.Collection)), part)
-		if running.status != nil {
-			err = cmp.Or(executor.CheckStateIsStored(running.records, part.Collection, part.Position), err)
-		}
-		if errors.Is(err, records.ErrIncomplete) {
-			report.Collections = slices.DeleteFunc(report.Collections, func(other *wire.CollectionReport) bool { return other == part })
-		} else if err != nil {
-			return nil, wrapError(part.Name, err)
+	if self.Role() == ledger.RoleExecutor {
+		if err := c.addRestoreLimits(report, running); err != nil {
+			return nil, err
 		}
 	}
 	report.NodeName, report.ShardCount = c.directory.FormatNodeName(self), uint32(c.directory.ShardCount)
 	report.RestartPosition = ledger.FindLatestRestartPosition(c.config.Directory.Restarts)
 	return report, nil
+}
+
+// addRestoreLimits follows the copy of an executor's store. It omits a collection whose reported state a transfer has since replaced.
+func (c configuration) addRestoreLimits(report *wire.StoreReport, running *runningNode) error {
+	var parts []*wire.CollectionReport
+	for _, part := range report.Collections {
+		err := executor.ReportRestoreLimits(running.records, c.directory, c.directory.FindCollection(ledger.CollectionID(part.Collection)), part)
+		if running.status != nil {
+			err = cmp.Or(executor.CheckStateIsStored(running.records, part.Collection, part.Position), err)
+		}
+		if err == nil {
+			parts = append(parts, part)
+		} else if !errors.Is(err, records.ErrIncomplete) {
+			return explainReportError(part.Name, err)
+		}
+	}
+	report.Collections = parts
+	return nil
+}
+
+func explainReportError(collectionName string, err error) error {
+	return fmt.Errorf("collection %q: %w; use another node of this cluster and tier", collectionName, err)
 }
 
 func findCollectionStatus(status *node.Status, collection *ledger.Collection) node.CollectionStatus {
