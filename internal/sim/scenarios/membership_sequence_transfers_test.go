@@ -52,37 +52,46 @@ func (q *membershipSequence) startTransfers() {
 	}
 }
 
-// checkLots requires that no lot is doubled or lost, and returns the number that are still in transit at a signer.
-func (q *membershipSequence) checkLots(channel *sim.Channel) (openCount int) {
-	type copyRecords struct {
-		company ledger.CompanyID
-		records []string
-	}
-	var copies [2][]copyRecords
-	// A record that is read later can only be further, so an accepted lot is delivered in the second reading of its destination.
-	readCopies := func(end int) (read []copyRecords) {
-		for _, company := range q.listHolders(channel.Collections[end]) {
+// lotRecords has the record of each lot in one company's copy of one end.
+type lotRecords struct {
+	company ledger.CompanyID
+	records []string
+}
+
+func (q *membershipSequence) readLots(channel *sim.Channel) (copiesByEnd [2][]lotRecords) {
+	for end, collection := range channel.Collections {
+		for _, company := range q.listHolders(collection) {
 			records, err := channel.ReadLots(company, end)
 			q.requireNoError(err)
-			read = append(read, copyRecords{company, records})
+			copiesByEnd[end] = append(copiesByEnd[end], lotRecords{company, records})
 		}
-		return read
 	}
-	copies[0], copies[1] = readCopies(0), readCopies(1)
-	laterCopies := [2][]copyRecords{readCopies(0), copies[1]}
+	return copiesByEnd
+}
+
+// isLotConserved takes a lot's records at its source and its destination. Transfers may continue between the two reads.
+func isLotConserved(sent, received string, isSourceReadFirst bool) bool {
+	isDelivered := received == sim.LotDelivered
+	return (isDelivered || received == "") && map[string]bool{
+		"": !isDelivered || isSourceReadFirst, sim.LotShipped: true, sim.LotAccepted: isDelivered || !isSourceReadFirst, sim.LotRefunded: !isDelivered,
+	}[sent]
+}
+
+// checkLots requires that no lot is doubled or lost, and returns the number that are still in transit at a signer.
+func (q *membershipSequence) checkLots(channel *sim.Channel) (openCount int) {
+	readings := [2][2][]lotRecords{q.readLots(channel), q.readLots(channel)}
 	for index, lot := range channel.Lots {
-		for _, source := range copies[lot.Source] {
-			for _, destination := range laterCopies[1-lot.Source] {
-				sent, received := source.records[index], destination.records[index]
-				isValid := map[string]bool{
-					"": received == "", sim.LotShipped: received == "" || received == sim.LotDelivered,
-					sim.LotAccepted: received == sim.LotDelivered, sim.LotRefunded: received == "",
-				}[sent]
-				q.requireTrue(isValid, "lot %s is %q in %s at company %d, and %q in %s at company %d", lot.Name, sent,
-					channel.Collections[lot.Source].Name, source.company, received, channel.Collections[1-lot.Source].Name, destination.company)
-			}
-			if source.records[index] == sim.LotShipped && slices.Contains(channel.Signers, source.company) {
-				openCount++
+		for sourceReading := range readings {
+			for _, source := range readings[sourceReading][lot.Source] {
+				sent := source.records[index]
+				for _, destination := range readings[1-sourceReading][1-lot.Source] {
+					q.requireTrue(isLotConserved(sent, destination.records[index], sourceReading == 0),
+						"lot %s is %q in %s at company %d, and %q in %s at company %d", lot.Name, sent, channel.Collections[lot.Source].Name,
+						source.company, destination.records[index], channel.Collections[1-lot.Source].Name, destination.company)
+				}
+				if sourceReading == 1 && sent == sim.LotShipped && slices.Contains(channel.Signers, source.company) {
+					openCount++
+				}
 			}
 		}
 	}
