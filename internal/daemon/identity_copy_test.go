@@ -3,6 +3,7 @@ package daemon
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -72,14 +73,16 @@ func readCopiedFile(path string) copiedFile {
 }
 
 // writeBackMethod is how a tool writes a copy over a directory.
-type writeBackMethod struct{ restoresTimes, skipsUnchanged, replacesFiles bool }
+type writeBackMethod struct{ restoresTimes, skipsUnchanged, comparesOnlyContent, replacesFiles bool }
 
 func (m writeBackMethod) writeFile(t *testing.T, path string, copied copiedFile) {
-	if present := readCopiedFile(path); m.skipsUnchanged && present.modification.Equal(copied.modification) && bytes.Equal(present.content, copied.content) {
+	present := readCopiedFile(path)
+	if m.skipsUnchanged && (m.comparesOnlyContent || present.modification.Equal(copied.modification)) && bytes.Equal(present.content, copied.content) {
 		return
 	}
 	if m.replacesFiles {
-		require.NoError(t, os.Remove(path))
+		// The old file keeps its inode until the new one exists.
+		require.NoError(t, os.Rename(path, filepath.Join(t.TempDir(), "replaced")))
 	}
 	require.NoError(t, os.WriteFile(path, copied.content, 0o600))
 	if m.restoresTimes {
@@ -100,11 +103,12 @@ func waitForLaterFileTime(t *testing.T) {
 }
 
 // isWriteBackDetected copies the directory of a running orderer, which then votes and is killed, and writes the copy back.
-// A nil method leaves the directory alone.
-func isWriteBackDetected(t *testing.T, method *writeBackMethod, hasHeartbeatAfterCopy bool) bool {
+// A nil method leaves the directory alone. A heartbeat follows the copy if copyAge is positive.
+func isWriteBackDetected(t *testing.T, method *writeBackMethod, copyAge time.Duration) bool {
 	directory := t.TempDir()
 	require.NoError(t, WriteIdentityFile(directory))
 	running := require.Value(createHeartbeat(directory))
+	require.NoError(t, running.writeTime(time.Now().Add(-copyAge)))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "votes"), []byte("term 1"), 0o600))
 	copies := map[string]copiedFile{}
 	for _, entry := range require.Value(os.ReadDir(directory)) {
@@ -112,7 +116,7 @@ func isWriteBackDetected(t *testing.T, method *writeBackMethod, hasHeartbeatAfte
 	}
 	waitForLaterFileTime(t)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "votes"), []byte("term 2"), 0o600))
-	if hasHeartbeatAfterCopy {
+	if copyAge > 0 {
 		require.NoError(t, running.rewriteFile())
 	}
 	require.NoError(t, running.file.Close())
@@ -125,22 +129,48 @@ func isWriteBackDetected(t *testing.T, method *writeBackMethod, hasHeartbeatAfte
 	return require.Value(isCopiedDirectory(directory))
 }
 
-// A tool that skips unchanged files leaves no trace if the orderer was killed before its next heartbeat. Only the store's own files then differ.
 func TestCopyWrittenBackAfterKillIsDetected(t *testing.T) {
-	for name, method := range map[string]*writeBackMethod{
-		"no write-back":      nil,
-		"cp -r":              {},
-		"cp -a":              {restoresTimes: true},
-		"tar -x":             {restoresTimes: true, replacesFiles: true},
-		"rsync -a":           {restoresTimes: true, skipsUnchanged: true, replacesFiles: true},
-		"rsync -a --inplace": {restoresTimes: true, skipsUnchanged: true},
+	const oneHeartbeat, outdated = 2 * heartbeatPeriod, 2 * maxHeartbeatLagSeconds * time.Second
+	for name, test := range map[string]struct {
+		method writeBackMethod
+		minAge time.Duration
+	}{
+		"cp -r":               {writeBackMethod{}, 0},
+		"cp -a":               {writeBackMethod{restoresTimes: true}, 0},
+		"tar -x":              {writeBackMethod{restoresTimes: true, replacesFiles: true}, 0},
+		"rsync -a":            {writeBackMethod{restoresTimes: true, skipsUnchanged: true, replacesFiles: true}, oneHeartbeat},
+		"rsync -a --inplace":  {writeBackMethod{restoresTimes: true, skipsUnchanged: true}, oneHeartbeat},
+		"rsync -rc":           {writeBackMethod{skipsUnchanged: true, comparesOnlyContent: true, replacesFiles: true}, oneHeartbeat},
+		"rsync -rc --inplace": {writeBackMethod{skipsUnchanged: true, comparesOnlyContent: true}, outdated},
 	} {
-		for _, hasHeartbeat := range []bool{true, false} {
-			expected := method != nil && (hasHeartbeat || !method.skipsUnchanged)
-			if actual := isWriteBackDetected(t, method, hasHeartbeat); actual != expected {
-				t.Errorf("%s, with a heartbeat after the copy %t: isCopiedDirectory = %t, expected %t", name, hasHeartbeat, actual, expected)
+		for _, copyAge := range []time.Duration{0, oneHeartbeat, outdated} {
+			if copyAge >= test.minAge && !isWriteBackDetected(t, &test.method, copyAge) {
+				t.Errorf("%s of a copy of the age %s is not detected", name, copyAge)
 			}
 		}
+	}
+	if isWriteBackDetected(t, nil, 0) || isWriteBackDetected(t, nil, outdated) {
+		t.Error("the directory of a killed orderer counts as a copy")
+	}
+}
+
+// Only the store's own files differ if the orderer was killed before its next heartbeat.
+func TestKnownBugRsyncOfCopyFromLastSecondBeforeKillIsUndetected(t *testing.T) {
+	var violation error
+	if !isWriteBackDetected(t, &writeBackMethod{restoresTimes: true, skipsUnchanged: true, replacesFiles: true}, 0) {
+		violation = errors.New("the copy counts as the original directory")
+	}
+	require.ExpectFailure(t, violation, "counts as the original")
+}
+
+// A power loss can keep the times of the last heartbeat, and the content of the last synced one.
+func TestUnsyncedHeartbeatsAreNoCopy(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, WriteIdentityFile(directory))
+	running := require.Value(createHeartbeat(directory))
+	require.NoError(t, errors.Join(running.writeTime(time.Now().Add(-heartbeatsPerSync*heartbeatPeriod)), running.file.Close()))
+	if require.Value(isCopiedDirectory(directory)) {
+		t.Error("the directory counts as a copy")
 	}
 }
 

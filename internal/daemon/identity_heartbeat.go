@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -21,13 +23,19 @@ import (
 //
 //   - A tool that rewrites every file gives the identity file another change time.
 //   - A tool that skips unchanged files replaces the heartbeat file, or restores its modification time. The two times then differ.
+//   - If it does neither, the file's content is much older than its modification time, which each rewrite also stores.
 //
 // The file has no effect once the identity file is replaced. See docs/internals/voter-recovery.md, "Copied files".
 
 const heartbeatFileName = "HEARTBEAT"
 
-// heartbeatPeriod is the resolution with which rsync compares modification times.
-const heartbeatPeriod = time.Second
+const (
+	// heartbeatPeriod is the resolution with which rsync compares modification times.
+	heartbeatPeriod = time.Second
+	// A power loss can keep the file's times and lose its content since the last sync. maxHeartbeatLagSeconds exceeds that interval.
+	heartbeatsPerSync      = 30
+	maxHeartbeatLagSeconds = 120
+)
 
 func readFileStatus(path string) (status unix.Stat_t, _ error) {
 	if err := unix.Stat(path, &status); err != nil {
@@ -36,49 +44,58 @@ func readFileStatus(path string) (status unix.Stat_t, _ error) {
 	return status, nil
 }
 
-// buildHeartbeat returns the content of the identity file in directory, and the line with its change time.
-func buildHeartbeat(directory string) (identity, changeTime string, _ error) {
+// describeRun returns the content of the identity file in directory, and the lines that file must keep: the identity file's change time and its own identity.
+func describeRun(directory string, file *os.File) (identity, constantLines string, _ error) {
 	path := filepath.Join(directory, IdentityFileName)
 	content, readErr := os.ReadFile(path)
-	status, err := readFileStatus(path)
-	return string(content), fmt.Sprintln(status.Ctim.Sec, status.Ctim.Nsec), errors.Join(readErr, err)
+	status, statusErr := readFileStatus(path)
+	ownIdentity, err := readFileIdentity(file)
+	return string(content), fmt.Sprintln(status.Ctim.Sec, status.Ctim.Nsec) + ownIdentity, errors.Join(readErr, statusErr, err)
 }
 
 // isOverwrittenDirectory reports whether another program has written to directory since the start of a run that has not stopped in order.
 // directory has a valid identity file.
 func isOverwrittenDirectory(directory string) (bool, error) {
-	path := filepath.Join(directory, heartbeatFileName)
-	recorded, err := os.ReadFile(path)
+	file, err := os.Open(filepath.Join(directory, heartbeatFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
-	}
-	identity, changeTime, identityErr := buildHeartbeat(directory)
-	status, statusErr := readFileStatus(path)
-	if err = errors.Join(err, identityErr, statusErr); err != nil {
+	} else if err != nil {
 		return false, err
 	}
-	recordedTime, isOfLastRun := strings.CutPrefix(string(recorded), identity)
-	return isOfLastRun && (recordedTime != changeTime || status.Ctim != status.Mtim), nil
+	defer func() { _ = file.Close() }()
+	recorded, readErr := io.ReadAll(file)
+	identity, constantLines, runErr := describeRun(directory, file)
+	status, err := readFileStatus(file.Name())
+	if err = errors.Join(readErr, runErr, err); err != nil {
+		return false, err
+	}
+	remainder, isOfLastRun := strings.CutPrefix(string(recorded), identity)
+	timeLine, isUnchanged := strings.CutPrefix(remainder, constantLines)
+	// A crash during createHeartbeat leaves no time.
+	seconds, parseErr := strconv.ParseInt(strings.TrimSpace(timeLine), 10, 64)
+	isOutdated := parseErr == nil && status.Mtim.Sec-seconds > maxHeartbeatLagSeconds
+	return isOfLastRun && (!isUnchanged || status.Ctim != status.Mtim || isOutdated), nil
 }
 
 // heartbeat is the heartbeat file of a running orderer.
 type heartbeat struct {
-	file    *os.File
-	content []byte
+	file *os.File
+	// prefix precedes the time.
+	prefix string
 }
 
-// createHeartbeat writes the file in place, since a rename would advance only its change time. A crash leaves it empty or complete.
+// createHeartbeat writes the file in place, since a rename would advance only its change time.
 func createHeartbeat(directory string) (*heartbeat, error) {
-	identity, changeTime, err := buildHeartbeat(directory)
-	if err = errors.Join(err, durable.SyncPath(filepath.Join(directory, IdentityFileName))); err != nil {
-		return nil, err
-	}
 	file, err := os.OpenFile(filepath.Join(directory, heartbeatFileName), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	h := &heartbeat{file, []byte(identity + changeTime)}
-	if err = errors.Join(h.rewriteFile(), file.Sync(), durable.SyncPath(directory)); err == nil {
+	identity, constantLines, err := describeRun(directory, file)
+	h := &heartbeat{file, identity + constantLines}
+	if err = errors.Join(err, durable.SyncPath(filepath.Join(directory, IdentityFileName))); err == nil {
+		err = errors.Join(h.rewriteFile(), file.Sync(), durable.SyncPath(directory))
+	}
+	if err == nil {
 		var isOverwritten bool
 		if isOverwritten, err = isOverwrittenDirectory(directory); isOverwritten {
 			err = errors.New("a write gives a file different modification and change times on this file system")
@@ -90,23 +107,36 @@ func createHeartbeat(directory string) (*heartbeat, error) {
 	return h, nil
 }
 
-// rewriteFile changes only the times, so it needs no sync.
+// rewriteFile takes the time from a first write, since the file system's clock may not be this machine's.
 func (h *heartbeat) rewriteFile() error {
-	_, err := h.file.WriteAt(h.content, 0)
+	if _, err := h.file.WriteAt([]byte(h.prefix), 0); err != nil {
+		return err
+	}
+	info, err := h.file.Stat()
+	if err == nil {
+		err = h.writeTime(info.ModTime())
+	}
 	return err
 }
 
-// rewriteUntilDone closes the file once ctx is done. It ignores a failed write, as on a full disk, which leaves the file valid.
+func (h *heartbeat) writeTime(modification time.Time) error {
+	_, err := h.file.WriteAt(fmt.Appendf(nil, "%020d\n", modification.Unix()), int64(len(h.prefix)))
+	return err
+}
+
+// rewriteUntilDone closes the file once ctx is done. It ignores a failed write, which at worst causes a needless recovery after a crash.
 func (h *heartbeat) rewriteUntilDone(ctx context.Context) {
 	ticker := time.NewTicker(heartbeatPeriod)
 	defer ticker.Stop()
 	defer func() { _ = h.file.Close() }()
-	for {
+	for count := 1; ; count++ {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			_ = h.rewriteFile()
+			if h.rewriteFile() == nil && count%heartbeatsPerSync == 0 {
+				_ = h.file.Sync()
+			}
 		}
 	}
 }

@@ -1,6 +1,6 @@
 # The identity file missed two kinds of copies
 
-**Found by** a model's reading, with [the detection of copied files](../../old-disks-and-false-data.md), and reproduced in unit tests.
+**Narrowed, and still open.** **Found by** a model's reading, with [the detection of copied files](../../old-disks-and-false-data.md), and reproduced in unit tests.
 
 **Symptom.** The check at an orderer's start took two copies for the original directory: one without an identity file, as v0.2.0 left it, and one that was taken and written back in place within one run
 that a kill ended. Unless its peers knew [a later incarnation](old-copy-goes-undetected.md), that orderer counted against f unnoticed.
@@ -11,6 +11,9 @@ that a kill ended. Unless its peers knew [a later incarnation](old-copy-goes-und
 For the second kind, a file `HEARTBEAT` holds the identity file's change time, which no program can set back. `rsync` skips an unchanged file, so the orderer also rewrites `HEARTBEAT` every second.
 A write gives it equal modification and change times, and both a replacement and a restored modification time make them differ. The check applies only to the run that did not stop in order.
 
+**Failed attempt.** The file's content was constant at first. A model-written review showed that `rsync -rc` then skips it, whatever the copy's age. It now also holds its own inode and the time of its last write.
+That time may lag by 2 minutes, since a power loss can keep an inode's times and lose the data since the last sync.
+
 | Option | Verdict |
 |---|---|
 | The change time inside the identity file | Impossible: writing it changes it. v0.3.0 must also keep reading that file |
@@ -18,14 +21,15 @@ A write gives it equal modification and change times, and both a replacement and
 | Compare the database's file times with a time in its last record | Rejected: a torn last write looks the same, at all orderers after a power loss |
 | Trust no voting record after any crash | Rejected: a power loss with one stopped orderer would halt the cluster |
 
-**What remains, and why no check of the directory can find it.** A write-back that touches neither file leaves the store with old content, and everything else as the crash left it.
-That takes a copy of the store's files alone, or a tool that skips unchanged files and a copy from after the last heartbeat.
+**What remains.** A write-back that touches neither file leaves the store with old content, and everything else as the crash left it.
+That takes a copy of the store's files alone, a tool that compares only sizes,
+or a tool that skips unchanged files and a copy from after the last heartbeat. A tool that compares content, writes in place and keeps no times also goes unnoticed within those 2 minutes.
 
 - The only remaining trace is the inodes and times of the database's own files, which the database also creates, renames and rewrites at any moment. To tell the two apart, something outside the copied files must change with every vote.
 - That state must be durable before the vote is sent, or a power loss undoes it and looks like a write-back. It is therefore a second sync for every vote, and a copy that includes it defeats it again unless it is an inode's time.
 - This is a cost, and no impossibility: an inode time that is synced with each vote would close the last second. It was not built, since [a volume snapshot](../../old-disks-and-false-data.md#a-volume-snapshot-from-the-last-run) has the same effect and stays undetectable.
 
 **Cost.** The first start after v0.2.0 is a recovery, with one leader change per collection. So is a start after a crash and a `chown` or `chmod` of the directory's files; if that happens to 2f+1 orderers of a cluster,
-all 3f+1 must run before it continues. Each start has three more syncs, and a running orderer writes 60 bytes a second without a sync.
+all 3f+1 must run before it continues. Each start has three more syncs, and a running orderer rewrites about 100 bytes a second, with a sync every 30 s.
 
-**Tests.** `TestUsedStoreWithoutIdentityFileCountsAsCopy`, and `TestCopyWrittenBackAfterKillIsDetected`, which also asserts the boundary. `harness.HideCopy` deleted the identity file to imitate a volume snapshot, and now writes a valid one.
+**Tests.** `TestUsedStoreWithoutIdentityFileCountsAsCopy`, `TestCopyWrittenBackAfterKillIsDetected`, which imitates each tool, and `TestKnownBugRsyncOfCopyFromLastSecondBeforeKillIsUndetected`. `harness.HideCopy` deleted the identity file to imitate a volume snapshot, and now writes a valid one.
