@@ -39,3 +39,12 @@ assumed honest approvers without saying so, which `docs/internals/guarantees.md`
 Under load on real processes, the slowest write to the collection took 2.0 s during a closure and 1.9 s during a removal, including the updates of all nodes (one run each, 33 processes on 4 cores).
 
 **Tests.** `TestOperationsCloseCollection`, `TestOperationsChangeMembers`, and `internal/sim/scenarios/membership_test.go`.
+
+## Random sequences
+
+`TestRandomMembershipSequences` makes six random changes per seed, with reads, outages and staggered updates, and in half of the seeds a retention of versions. From seed 17 on, two channels also move lots during the changes.
+Their relay acts like a modified client, and delivers whatever a stale copy attests. Every copy of both ends must conserve each lot, and all lots must settle unless a signer was removed.
+The relay submits no departure, and no seed has a log retention, which needs 1,300 blocks. With the guard against a repeated delivery removed, both tried seeds fail.
+
+A run of 70 seeds once did not end within 150 s. That was load: on four cores that other tests shared, 289 seeds with transfers took 6.7 s in the median, 10.6 s on average and at most 63 s, and every one ended.
+One of them failed because the check read a lot's source before its shipment and its destination after the delivery. The check now reads both ends twice, and compares both orders.
