@@ -14,5 +14,24 @@
 
 The peak phase shows no cost. The read-back, a burst of about 1 s, was 3 to 8% slower in each pair, with a longer tail. Its cause was not examined.
 
-This workload has no retention, transfer, change of members or fault. These costs are therefore unmeasured: the executors' scan for copies of purged values,
+## Three workloads at 300ceda5
+
+On the same kind of machine, 1c64d1d2 and 300ceda5 ran alternately, three times each, through `experiments/targets/run.py`. `one-shard` had steps of 5 s, and `pallets` 0.6 times its durations.
+Every history passed its check, with `--allow-dropped` where arrivals were dropped. The host withheld much CPU time in some runs, which dominates the differences.
+
+| Measure, in the order of the runs | 1c64d1d2 | 300ceda5 |
+|---|---|---|
+| Seconds for which the cores waited for the host | 405, 82, 536 | 166, 22, 696 |
+| `smoke`: local p99, ms | 186, 60, 36 | 86, 61, 137 |
+| `one-shard` at 40,000 tx/s: p99, ms | 165, 127, 121 | 135, 118, 122 |
+| `one-shard` at 120,000 tx/s: completed tx/s | 114,920, 116,887, 109,440 | 117,702, 117,633, 74,707 |
+| `one-shard` at 160,000 tx/s: completed tx/s | 99,307, 154,128, 78,234 | 137,629, 159,293, 83,357 |
+| `pallets` at 2,000 tx/s: cross-cluster p99, ms | 32,014, 1,263, 20,475 | 28,307, 629, 35,899 |
+| `pallets` at 4,000 tx/s: completed tx/s | 2,128, 2,479, 2,575 | 2,702, 2,953, 2,407 |
+
+The quietest pair shows no cost. The runs are too noisy to resolve a small one.
+
+## Not measured
+
+These workloads have no retention, transfer, change of members or fault. These costs are therefore unmeasured: the executors' scan for copies of purged values, the orderers' probes of idle collections,
 the second fetch of block records in a long state transfer, and the closure check of a transfer in format 3.

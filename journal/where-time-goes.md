@@ -59,6 +59,18 @@ messages or timers if all sleep. The rest of its time, less its CPU time, is the
 
 The machines are busy, so each needs less to do. Neither the disk nor the tail matters here.
 
-1. **Overload ends the service.** Every announcement of progress rechecks the waiting dependency reads, so a backlog takes the CPU time that would clear it. That is a bug, not a matter of speed.
+1. **Overload ends the service.** Every announcement of progress rechecks the waiting dependency reads, so a backlog takes the CPU time that would clear it. That was a bug, not a matter of speed; see below.
 2. **Blocks, not transactions, use the cores.** A quarter of the load takes 96% as much CPU time: the clusters execute 1,100 to 1,800 blocks a second, at 14 to 22 ms each, for 1,000 to 4,000 transactions.
    The budget of blocks assumes that a node has a machine of its own. On separate machines this term is spread over 27 times the cores, so **this table does not show their bottleneck**; [earlier runs](separate-machines-latency.md) do.
+
+## After the fix of the rechecks
+
+On another, otherwise idle machine (32 AMD EPYC cores, divided as above), the full rate ran for 30 s on 20 million records. The two programs alternated, and the readback was skipped.
+
+| In the order of the runs | v0.3.0 | 74a0c07f |
+|---|---|---|
+| Seconds from the generator's start until every admitted transaction had its receipt; the load lasts 35 | Over 101, 98, 95 | 62, 58, 57 |
+| "New leader" lines in all logs | 3,916, 2,984, 3,060 | 1,056, 964, 500 |
+| Completed tx/s in the last sample under load | 1,166, 1,496, 2,014 | 2,905, 2,735, 3,697 |
+
+The backlog now drains, but throughput under this overload is still far from the limit.
