@@ -7,6 +7,7 @@ import (
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/ledger/ledgertest"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -42,6 +43,7 @@ func TestIdleCollectionErasesPurgedValue(t *testing.T) {
 
 // A block adds at most 10 minutes to the log time. The manual promises 1.5 retentions, and about one padded probe per round.
 func TestIdleCollectionErasesWithinItsPromisedTime(t *testing.T) {
+	require.SkipIfShort(t)
 	t.Parallel()
 	const retention = 2 * 24 * time.Hour
 	topology := newTopology(1, "a")
