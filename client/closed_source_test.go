@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/channel"
 	"pinegate.example/cordon/internal/require"
 )
 
@@ -43,6 +44,14 @@ func TestOwnerOfClosedCopyReplacesUnusableVerdictHandler(t *testing.T) {
 
 // The source returns a rejected lot to the maker's private collection, through a channel that only the maker signs.
 func TestClosedSourceReturnsGoodsThroughAnotherSigner(t *testing.T) {
+	checkReturnThroughAnotherSigner(t, false)
+}
+
+func TestClosedSourceReturnsGoodsAfterItsSignersDeparture(t *testing.T) {
+	checkReturnThroughAnotherSigner(t, true)
+}
+
+func checkReturnThroughAnotherSigner(t *testing.T, departs bool) {
 	const upstreamName = "maker"
 	runWithOneAndTwoShards(t, func(s *supplyChain) {
 		s.rejectLots()
@@ -55,8 +64,14 @@ func TestClosedSourceReturnsGoodsThroughAnotherSigner(t *testing.T) {
         ctx.send("return", verdict["name"], verdict["data"])
         return
 `).Replace(s.lotsSource)+s.lines[sourceName]+lines[0])
+		// The destination has not decided this message, and a departure cannot refund it, so no export may have it.
+		sent, signer := s.shipLot("attested").Events[0].parseSentMessage(), s.companyClients[signerID]
+		require.Value(signer.readMessageRecord(s.newContext(time.Minute), require.Value(signer.findTarget(sourceName)), channel.FormatOutboxKey(sent.Address, sent.Name)))
 		rejected := s.shipLot("bad")
-		s.shipLot("undelivered")
+		if departs {
+			s.removeSigner(destinationName)
+			s.closeCollection(destinationName, signerID)
+		}
 		s.closeCollection(sourceName, s.members[sourceName]...)
 		s.requireDelivery(rejected, MessagePending, ErrVerdictNeedsPartner)
 

@@ -48,7 +48,7 @@ func (c *Client) announceDeparture(ctx context.Context, source installedEnd, dep
 	key := messageBatchKey{target: source.target, address: string(source.GetAddress())}
 	_, err := c.messages.announcements.do(ctx, key, struct{}{}, func(ctx context.Context, requests []struct{}) ([]*wire.MessageAttestation, error) {
 		var results [1]deliveryResult
-		if hasDeparted, err := c.hasDeparted(ctx, source); err != nil || hasDeparted {
+		if recorded, err := c.findDeparture(ctx, source); err != nil || recorded != nil {
 			results[0].err = err
 		} else {
 			argument := wire.Encode(&wire.MessageDelivery{Address: source.GetAddress(), Attestation: departure})
@@ -59,17 +59,20 @@ func (c *Client) announceDeparture(ctx context.Context, source installedEnd, dep
 	return err
 }
 
-// hasDeparted reports whether source has recorded the company's departure from its other end.
-func (c *Client) hasDeparted(ctx context.Context, source installedEnd) (bool, error) {
+// findDeparture returns source's record of the company's departure from its other end, or nil.
+func (c *Client) findDeparture(ctx context.Context, source installedEnd) (*wire.SignerDeparture, error) {
 	for _, notBefore := range [...]time.Time{{}, time.Now()} {
 		snapshot, err := c.loadContracts(ctx, source.target, notBefore)
-		if err != nil || slices.ContainsFunc(snapshot.manifest.Departures, func(departure *wire.SignerDeparture) bool {
-			return departure.Signer == c.GetCompany() && bytes.Equal(departure.Address, source.GetAddress())
-		}) {
-			return err == nil, err
+		if err != nil {
+			return nil, err
+		}
+		for _, departure := range snapshot.manifest.Departures {
+			if departure.Signer == c.GetCompany() && bytes.Equal(departure.Address, source.GetAddress()) {
+				return departure, nil
+			}
 		}
 	}
-	return false, nil
+	return nil, nil
 }
 
 // announceDepartures tries to record the company's departures from the other ends of all channels of target.
@@ -113,6 +116,9 @@ func (t *transfer) refundAfterDeparture(ctx context.Context, source installedEnd
 	if err == nil && !bytes.Equal(sent.Id, id) {
 		return blocked
 	}
+	if err == nil && sent.SentPosition != 0 {
+		t.sentPosition, t.hasAttestationMarkers = sent.SentPosition, true
+	}
 	ownBit := source.GetSignerBit(c.GetCompany())
 	if err == nil && (sent.RejectionSigners&ownBit == 0 || time.Since(t.deliveredAt) > redeliveryInterval) {
 		if err = c.announceDeparture(ctx, source, departure); err == nil {
@@ -123,6 +129,8 @@ func (t *transfer) refundAfterDeparture(ctx context.Context, source installedEnd
 		}
 	}
 	switch {
+	case needsPartner(err):
+		return fmt.Errorf("collection %q: %w", source.target.Name, ErrVerdictNeedsPartner)
 	case getRefusalReason(err) == ReasonCollectionClosed:
 		return blocked
 	case err != nil:
@@ -135,10 +143,33 @@ func (t *transfer) refundAfterDeparture(ctx context.Context, source installedEnd
 }
 
 // findRefund takes the end of a settled message of which the company's copy of the destination has no verdict.
-// It returns departureRefund, or nil unless the company has departed.
-func (c *Client) findRefund(ctx context.Context, source installedEnd) (*wire.MessageRecord, error) {
-	if hasDeparted, err := c.hasDeparted(ctx, source); !hasDeparted {
+// It returns departureRefund if the company has certainly never attested the message, and otherwise nil.
+func (t *transfer) findRefund(ctx context.Context, source installedEnd) (*wire.MessageRecord, error) {
+	departure, err := t.owner.findDeparture(ctx, source)
+	if departure == nil || t.sentPosition <= departure.LastAttestedPosition {
 		return nil, err
 	}
+	// A message of format 3 has no marker, and a restore may have lost its verdict.
+	if !t.hasAttestationMarkers && t.destination.precedesRestart(1) {
+		return nil, nil
+	}
 	return departureRefund, nil
+}
+
+// attestRefund returns the source's attestation that the company has departed without attesting the message with outboxKey.
+// It has no attestation if that is not certain.
+func (c *Client) attestRefund(ctx context.Context, source, destination installedEnd, outboxKey []byte) (refund attestedRecord, _ error) {
+	departure, err := c.readDeparture(ctx, source, destination, outboxKey)
+	if err == nil && departure != nil {
+		err = c.announceDeparture(ctx, source, departure)
+	}
+	if err != nil || departure == nil {
+		return refund, err
+	}
+	shard := uint32(ledger.ComputeShard(outboxKey, c.engine.directory.ShardCount))
+	answer, err := c.queryMessageRecords(ctx, source.target, shard, source.BuildDepartureKey(), outboxKey)
+	if paths := answer.Page.GetMessagePaths(); len(paths) == 2 && len(paths[1]) > 0 {
+		refund = attestedRecord{record: departureRefund, attestation: c.buildAttestation(shard, answer.Receipts, paths[1])}
+	}
+	return refund, err
 }

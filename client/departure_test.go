@@ -102,3 +102,19 @@ func TestAttestationInTheBlockOfTheDeparturePreventsRefund(t *testing.T) {
 		s.requireDelivery(shipment, MessagePending, ErrMinorityClosure)
 	})
 }
+
+// The signer's copy lacks this verdict, as it does that of an accepted message after a restore.
+func TestSettledMessageFromBeforeTheLastAttestationIsNotReportedAsRefunded(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	runSupplyChain(t, ledger.CurrentFormat, 0, func(s *supplyChain) {
+		accepted := require.Value(s.companyClients[signerID].DeliverMessages(s.newContext(time.Minute), s.shipLot("lot")))[0]
+		s.removeSigner(destinationName)
+		s.closeCollection(destinationName, signerID)
+		s.runRelay(5 * time.Second)
+		accepted.ID = strings.Repeat("1", len(accepted.ID))
+		if message := require.Value(s.companyClients[signerID].DeliverMessage(s.newContext(time.Minute), accepted)); message.Status != MessageSettled {
+			s.t.Errorf("the message is %s, expected settled", message.Status)
+		}
+	})
+}

@@ -22,7 +22,8 @@ type ForwardedVerdict struct {
 	Delivery []byte `json:"delivery"`
 }
 
-// ExportVerdicts yields the verdict of each open message of collection that c's company signs, and that its destination has decided.
+// ExportVerdicts yields the verdict of each open message of collection that c's company signs, and that its destination has decided
+// or that the company can refund after its departure.
 func (c *Client) ExportVerdicts(ctx context.Context, collection string) iter.Seq2[ForwardedVerdict, error] {
 	return func(yield func(ForwardedVerdict, error) bool) {
 		for record, err := range c.Scan(ctx, Query{Collection: collection, readsMessages: true}, channel.OutboxPrefix) {
@@ -49,6 +50,9 @@ func (c *Client) buildVerdictDelivery(ctx context.Context, collection string, re
 		return nil, err
 	}
 	received, err := c.readMessageRecord(ctx, destination.target, channel.BuildInboxKey(t.getID()))
+	if errors.Is(err, ErrMinorityClosure) {
+		received, err = c.attestRefund(ctx, source, destination, []byte(record.Key))
+	}
 	if err == nil && received.needsClosureCheck {
 		err = c.checkClosure(ctx, destination)
 	}

@@ -25,7 +25,7 @@ var (
 	ErrMinorityClosure = errors.New("this company's copy was closed by a minority of the members, so it attests no message or verdict; " +
 		`the members of both ends must settle the message as docs/transfers.md describes under "Closures and removals"`)
 	ErrVerdictNeedsPartner = errors.New("the source is closed, and its on_verdict sends a message that another signer would have to attest; " +
-		`give that signer the output of "cordon channel export-verdicts" for "cordon channel import-verdicts"`)
+		`each signer of that message must pass the output of "cordon channel export-verdicts" to "cordon channel import-verdicts"`)
 	ErrRefundNeedsUpgrade = errors.New("the message is rejected, and a closed source refunds it only from format 4 on; approve that format")
 )
 
@@ -38,6 +38,8 @@ type transfer struct {
 	deliveredAt time.Time
 	// deliveredReason is the reason of the rejection in the first delivery that showed one.
 	deliveredReason string
+	// hasAttestationMarkers is set once the source's record has shown that the message was sent in format 4 or later.
+	hasAttestationMarkers bool
 }
 
 func (t *transfer) complete(ctx context.Context) error {
@@ -217,7 +219,7 @@ func (t *transfer) lookUpSettlement(ctx context.Context) (isSettled bool, _ erro
 		received, err = c.scanMessageRecord(ctx, t.destination, channel.BuildInboxKey(t.getID()))
 	}
 	if err == nil && received.Verdict == wire.MessageVerdict_MESSAGE_VERDICT_UNSPECIFIED {
-		received, err = c.findRefund(ctx, source)
+		received, err = t.findRefund(ctx, source)
 	}
 	if err != nil && !errors.Is(err, ErrUnknownChannel) {
 		return false, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // A signer has departed from an end once a minority has closed its copy of that end's collection. It can then neither
@@ -44,4 +45,13 @@ func BuildAttestationMarkerKey(company ledger.CompanyID, address string, shard, 
 			return fmt.Appendf(key, "%d/%s", company, address)
 		}
 	}
+}
+
+// FindRefundLeaf returns the leaf of the rejection of an open message, if the signer of departure has never attested that message.
+func FindRefundLeaf(departure *wire.SignerDeparture, encodedRecord []byte) (leaf ledger.Hash, found bool) {
+	var record wire.MessageRecord
+	if record.UnmarshalVTUnsafe(encodedRecord) != nil || record.SentPosition <= departure.LastAttestedPosition {
+		return leaf, false
+	}
+	return ComputeLeaf(record.Id, wire.MessageVerdict_MESSAGE_VERDICT_REJECTED), true
 }

@@ -246,6 +246,8 @@ type callRecords struct {
 	hasFalseKeys bool
 	// hasBoundKeys is set once the contract has declared the same keys as the client.
 	hasBoundKeys bool
+	// hasReadRecord is set once the contract has read a record that is no message's.
+	hasReadRecord bool
 }
 
 var errKeyMismatch = errors.New("the keys of the call are not those that the contract declares for its arguments")
@@ -284,6 +286,7 @@ func (r *callRecords) hasKeys(keys []script.Key) bool {
 }
 
 func (r *callRecords) GetRecord(index int) (data []byte, exists bool) {
+	r.hasReadRecord = r.hasReadRecord || getKeyCollection(r.call, index) != messageCollection
 	return r.values[index].GetData(), r.values[index].GetExists()
 }
 

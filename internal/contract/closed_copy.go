@@ -30,10 +30,10 @@ func hasSameChannels(a, b *script.Program) bool {
 	return slices.EqualFunc(a.Channels, b.Channels, func(a, b *channel.End) bool { return bytes.Equal(a.GetAddress(), b.GetAddress()) })
 }
 
-// checkSentMessages refuses a delivery to a closed copy if its handler has sent a message whose signer does not get
-// the verdict from its own relay, unless the client has forwarded the verdict. references are those of the handler's keys.
+// checkSentMessages refuses a delivery to a closed copy if its handler has sent a message that the copy of one of its signers
+// may never have, or may have with other data. references are those of the handler's keys.
 func (e *execution) checkSentMessages(call *wire.Call, d *delivery, references []uint16) *wire.Result {
-	if !e.isOwnCopy() || d.options.IsForwarded {
+	if !e.isOwnCopy() {
 		return nil
 	}
 	var sentKeys [][]byte
@@ -43,9 +43,21 @@ func (e *execution) checkSentMessages(call *wire.Call, d *delivery, references [
 		}
 	}
 	for _, end := range e.Registry.installed[call.Contract].program.Channels {
-		index := slices.IndexFunc(end.Signers, func(signer string) bool { return d.end.GetSignerBit(signer) == 0 })
-		if index >= 0 && end.HasOutboxKey(sentKeys) {
-			return buildRefusal(wire.Reason_REASON_COLLECTION_CLOSED, fmt.Sprintf("the handler sends on channel %+q, whose signer %s has another copy", end.Name, end.Signers[index]))
+		hasSeveralCopies := len(end.Signers) > 1
+		lacksVerdict := slices.ContainsFunc(end.Signers, func(signer string) bool { return d.end.GetSignerBit(signer) == 0 })
+		var cause string
+		switch {
+		case !end.HasOutboxKey(sentKeys):
+		case hasSeveralCopies && e.callRecords.input.HasReadBlock:
+			cause = "reads the time or the position, which differ between the signers' copies; each signer must approve a version that does not"
+		case d.options.IsForwarded:
+		case lacksVerdict:
+			cause = "a signer of that channel gets the verdict only if it is forwarded"
+		case hasSeveralCopies && e.callRecords.hasReadRecord:
+			cause = "reads records, which relays could change in another order in each signer's copy; forward the verdict"
+		}
+		if cause != "" {
+			return buildRefusal(wire.Reason_REASON_COLLECTION_CLOSED, fmt.Sprintf("the handler sends on channel %+q, and %s", end.Name, cause))
 		}
 	}
 	return nil

@@ -93,6 +93,26 @@ func (r *Registry) findNonattestingSigners(end *channel.End, record *wire.Messag
 // AsksForAttestations reports whether t is a get of message records.
 func (t *Transaction) AsksForAttestations() bool { return t.UsesMessages && t.Query.GetGet() != nil }
 
+// FindRefundDeparture takes a query that AsksForAttestations. It returns the caller's departure from the other end of a channel if
+// the query has the departure key of this end, and then the key of one of its messages. The cluster attests the rejection of
+// that message instead, provided that it was sent after the departure's last attested position.
+func (t *Transaction) FindRefundDeparture(env *Environment) *wire.SignerDeparture {
+	keys, signer := t.Query.GetGet().GetKeys(), env.Registry.directory.FindCompany(ledger.CompanyID(env.Caller.Company)).Name
+	if len(keys) != 2 || len(env.Registry.manifest.Departures) == 0 {
+		return nil
+	}
+	address, found := channel.ParseDepartureKey(keys[0])
+	if !found || !bytes.HasPrefix(keys[1], channel.FormatOutboxKey(string(address), "")) {
+		return nil
+	}
+	for _, departure := range env.Registry.manifest.Departures {
+		if departure.Signer == signer && hex.EncodeToString(departure.Address) == string(address) {
+			return departure
+		}
+	}
+	return nil
+}
+
 // AdmitAttestations takes a query that AsksForAttestations on shard. It returns the keys of the markers that the caller
 // must write at the query's position, or else its refusal.
 func (t *Transaction) AdmitAttestations(env *Environment, shard int, isClosedByMinority bool) (markerKeys [][]byte, refusal *wire.Result) {

@@ -92,3 +92,24 @@ func TestForwardedVerdictNeedsClosureAndEverySigner(t *testing.T) {
 	requirePrefix(t, forward(2, rejected), "applied")
 	source.requireBalance("0")
 }
+
+func TestClosedCopySendsNoMessageWhoseDataMayDifferInAnotherSignersCopy(t *testing.T) {
+	const refused = "REASON_COLLECTION_CLOSED the handler sends on channel \"c\", and reads "
+	for data, expected := range map[string][2]string{
+		"ctx.time":           {refused + "the time", refused + "the time"},
+		"ctx.position":       {refused + "the time", refused + "the time"},
+		`ctx.get("balance")`: {refused + "records", "applied"},
+	} {
+		source, _ := newChannelEnds(t)
+		source.install("bank", strings.NewReplacer(
+			`def settle_keys(verdict): return [`, `def settle_keys(verdict): return [send("c", "return"), `,
+			`add(ctx, 0 if verdict["accepted"] else verdict["data"])`, `ctx.send("c", "return", `+data+`)`,
+		).Replace(bankSource)+source.FormatDeclaration())
+		message := source.sendAmount(5)
+		source.env.RejectsMessages = true
+		for index, isForwarded := range []bool{false, true} {
+			encoded := wire.AppendEncoded(wire.Encode(source.attest(1, message, rejected)), &wire.DeliveryOptions{IsForwarded: isForwarded})
+			requirePrefix(t, source.submit(1, source.buildCall(DeliveryFunction, encoded)), expected[index])
+		}
+	}
+}

@@ -59,6 +59,8 @@ type Call struct {
 	Records     Records
 	// Print receives the text of print, if it is set.
 	Print func(text string)
+	// HasReadBlock is an output: the call has read its position or its time.
+	HasReadBlock bool
 }
 
 // Event is one call of ctx.emit. Data is JSON.
@@ -212,6 +214,7 @@ func (*contextValue) AttrNames() []string { return contextFields }
 
 // Attr implements starlark.HasAttrs.
 func (c *contextValue) Attr(name string) (starlark.Value, error) {
+	c.call.HasReadBlock = c.call.HasReadBlock || name == "position" || strings.HasPrefix(name, "time")
 	switch call := c.call; name {
 	case "client":
 		return starlark.String(call.Caller.Client), nil

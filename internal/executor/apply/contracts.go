@@ -55,6 +55,11 @@ func (s *sectionRun) findLastWriter(approval *plan.Transaction, isSelected func(
 
 // admitAttestations returns the result of a get of message records, without its page, and writes its attestation markers.
 func (r *Run) admitAttestations(s *sectionRun, t *plan.Transaction) *wire.Result {
+	if !r.Block.Header.IsClosedByMinority() {
+		if t.RefundDeparture = t.Body.FindRefundDeparture(&r.environment); t.RefundDeparture != nil {
+			return &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED}
+		}
+	}
 	markerKeys, refusal := t.Body.AdmitAttestations(&r.environment, r.Block.Shard, r.Block.Header.IsClosedByMinority())
 	if refusal != nil {
 		return refusal

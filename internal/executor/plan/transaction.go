@@ -36,6 +36,8 @@ type Transaction struct {
 	OutcomeCopySlots, CheckedCopySlots []int32
 	// StagedParts is set for an admitted staged transaction.
 	StagedParts []StagedPart
+	// RefundDeparture is set by the execution of a query that asks for the attestation of a refund.
+	RefundDeparture *wire.SignerDeparture
 	// Rejection is the reason why the transaction is not admitted, if any.
 	Rejection wire.Reason
 	// RepeatSlot is the outcome record or the read marker that the transaction reads and writes.

@@ -40,6 +40,9 @@ func (b *Builder) attestMessages(header *ledger.Header, queries []*apply.Answer)
 			if header.IsClosedByMinority() && header.GetRules().RefundsAfterDeparture {
 				leaf, found = channel.ComputeDepartureLeaf(get.Keys[index]), true
 			}
+			if departure := a.Transaction.RefundDeparture; departure != nil {
+				leaf, found = channel.FindRefundLeaf(departure, row.Data)
+			}
 			if found {
 				if leavesByQuery[a][index] = leaf; !isListed[leaf] {
 					isListed[leaf], distinctLeaves = true, append(distinctLeaves, leaf)

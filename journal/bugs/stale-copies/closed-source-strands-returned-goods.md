@@ -18,6 +18,6 @@ A verdict whose handler failed, or read a closed dependency, stayed unapplied fo
 No automatic form of the last step exists: the upstream signer's nodes get the same input whether the destination accepts or rejects, and no client of one company reaches another's nodes.
 
 **Cost.** An administrator of a copy's owner can change what the handler writes in that copy, and sends on channels that the owner signs alone. Both were that company's word already.
-If a handler gives a message different data in two signers' copies, such as the time, that message stays pending.
+A message with several signers needs [the same data in their copies](closed-copies-return-goods-under-different-ids.md).
 
 **Tests.** `TestClosedSourceReturnsGoodsThroughAnotherSigner`, `TestOwnerOfClosedCopyReplacesUnusableVerdictHandler`, `TestClosedCopiesOfAllSignersReturnGoodsWithOneMessage`, `TestForwardedVerdictNeedsClosureAndEverySigner`.
