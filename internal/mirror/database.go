@@ -34,14 +34,18 @@ INSERT INTO cordon_event_keys SELECT collection, key, position FROM (SELECT coll
 	WHERE (collection, position) IN (SELECT collection, position FROM cordon_events) ON CONFLICT DO NOTHING`
 
 // withoutValueStatistics keeps PostgreSQL from sampling values into pg_stats, where no purge would reach them. Restating a column's
-// type deletes the samples that a mirror of v0.3.0 has. That is impossible while a view uses the column.
+// type deletes the samples that a mirror of v0.3.0 has. That is impossible while a view uses the column, and the next start tries again.
 const withoutValueStatistics = `;
 DO $$ DECLARE table_name TEXT; BEGIN
 	FOREACH table_name IN ARRAY ARRAY['cordon_records', 'cordon_history'] LOOP
 		EXECUTE format('ALTER TABLE %I ALTER value SET STATISTICS 0, ALTER binary_value SET STATISTICS 0', table_name);
 		BEGIN
-			EXECUTE format('ALTER TABLE %I ALTER value TYPE TEXT, ALTER binary_value TYPE BYTEA', table_name);
-		EXCEPTION WHEN feature_not_supported THEN NULL;
+			IF EXISTS (SELECT FROM pg_stats WHERE tablename = table_name AND attname IN ('value', 'binary_value')
+				AND schemaname = current_schema()) THEN
+				EXECUTE format('ALTER TABLE %I ALTER value TYPE TEXT, ALTER binary_value TYPE BYTEA', table_name);
+			END IF;
+		EXCEPTION WHEN feature_not_supported THEN
+			RAISE 'the statistics of % hold values that no purge would erase (%); drop the views of its values, start the mirror, and create them again', table_name, SQLERRM;
 		END;
 	END LOOP;
 END $$`

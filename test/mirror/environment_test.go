@@ -58,7 +58,11 @@ func TestMirrorInUnusualEnvironments(t *testing.T) {
 		requireNoSamples()
 		// These are the tables of v0.3.0.
 		require.Value(database.Exec("DROP TABLE cordon_event_keys; ALTER TABLE cordon_records ALTER value SET STATISTICS -1; ANALYZE cordon_records; " +
-			"CREATE VIEW report AS SELECT value FROM cordon_history"))
+			"CREATE VIEW unsampled AS SELECT value FROM cordon_history; CREATE VIEW sampled AS SELECT value FROM cordon_records"))
+		if mirror := s.startMirror(t, location, "--until", position); mirror.WaitForExit() == nil || !strings.Contains(mirror.GetStandardError(), "drop the views") {
+			t.Errorf("a mirror that cannot delete the samples printed %q", mirror.GetStandardError())
+		}
+		require.Value(database.Exec("DROP VIEW sampled"))
 		s.startMirror(t, location, "--until", position).WaitForSuccess()
 		requireNoSamples()
 	})

@@ -8,6 +8,8 @@
 
 **Fix.** The columns of values have no statistics. The first start on a mirror of v0.3.0 deletes its samples, by restating the columns' types. Running `ANALYZE` after each purge was rejected: it keeps the old samples of an empty table.
 
-**Cost.** The planner has no estimates for conditions on values. PostgreSQL refuses to restate a column that a view uses, so such a mirror keeps its old samples until its owner deletes them, as the changelog says.
+**Failed attempt.** The first fix ignored a failure to restate the types. A model-run test showed that this made the old samples permanent, since `ANALYZE` no longer replaces them.
+
+**Cost.** The planner has no estimates for conditions on values. PostgreSQL refuses to restate a column that a view uses, so such a mirror refuses to start until its owner has dropped those views for one start.
 
 **Tests.** `TestMirrorInUnusualEnvironments`.
