@@ -46,5 +46,8 @@ Under load on real processes, the slowest write to the collection took 2.0 s dur
 Their relay acts like a modified client, and delivers whatever a stale copy attests. Every copy of both ends must conserve each lot, and all lots must settle unless a signer was removed.
 The relay submits no departure, and no seed has a log retention, which needs 1,300 blocks. With the guard against a repeated delivery removed, both tried seeds fail.
 
-A run of 70 seeds once did not end within 150 s. That was load: on four cores that other tests shared, 289 seeds with transfers took 6.7 s in the median, 10.6 s on average and at most 63 s, and every one ended.
+A run of 70 seeds once did not end within 150 s. Load can explain that: seeds 1 to 70 of that version passed in 131 s. The test also had a hang, which our first 289 seeds did not show, so we first blamed load alone.
+Seed 2015 closes every shared collection, and the search for a further change never ended. It is now bounded. No node was involved.
+
+On four cores that other tests shared, those 289 seeds with transfers took 6.7 s in the median, 10.6 s on average and at most 63 s, and every one ended.
 One of them failed because the check read a lot's source before its shipment and its destination after the delivery. The check now reads both ends twice, and compares both orders.

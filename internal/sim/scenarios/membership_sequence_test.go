@@ -21,6 +21,7 @@ var (
 
 const (
 	changesPerSequence = 6
+	maxChangeAttempts  = 100_000
 	// The seeds from firstSeedWithTransfers on also move lots between collections.
 	firstSeedWithTransfers = 17
 	// sequenceRetention exceeds an outage, after which a client must still get the receipt for its retry.
@@ -195,8 +196,9 @@ func (q *membershipSequence) runWithOutage() {
 	q.restartNodes()
 }
 
+// applyRandomChange does nothing once every shared collection is closed.
 func (q *membershipSequence) applyRandomChange() {
-	for {
+	for range maxChangeAttempts {
 		collection, company := q.Collections[q.Random.IntN(len(q.Collections))], q.drawCompany(q.listCompanies())
 		members, kind, isApplied := q.members[collection.ID], "closure", false
 		switch {
