@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/timing"
 )
@@ -37,15 +37,16 @@ func newIsolation(log *collectionLog) *isolation {
 	return i
 }
 
-// isQuorumUnreachable is always false with up to three members, whose quorum includes this company.
+// isQuorumUnreachable is always false if every quorum includes this company.
 func (i *isolation) isQuorumUnreachable() bool {
-	l, unreachableCount := i.log, 0
+	l := i.log
+	var unreachable []ledger.NodeID
 	for _, company := range l.committee.Members {
-		if company != l.self.Cluster().Company && l.announcer.CountConfirmedLinks(l.committee.GetCluster(company)) <= l.directory.OrdererFaults {
-			unreachableCount++
+		if seat := l.committee.GetCluster(company); company != l.self.Cluster().Company && l.announcer.CountConfirmedLinks(seat) <= l.directory.OrdererFaults {
+			unreachable = append(unreachable, l.directory.ListOrderers(seat)...)
 		}
 	}
-	return unreachableCount >= consensus.CountQuorumClusters(len(l.committee.Members))
+	return l.committee.ContainsQuorum(unreachable)
 }
 
 // updateState runs at the start of each epoch, and after each link event.
@@ -84,6 +85,6 @@ func (l *collectionLog) getMinFreshHeight(moment time.Time) uint64 {
 	case l.standby.isNeeded():
 		return l.standby.getMinFreshHeight(moment)
 	default:
-		return l.announcer.FindBroadcastMinFreshHeight(l.collection.ID, l.committee.GetCluster(l.self.Cluster().Company))
+		return l.announcer.FindSeatMinFreshHeight(l.collection.ID, l.committee.GetCluster(l.self.Cluster().Company))
 	}
 }

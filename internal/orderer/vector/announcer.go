@@ -1,6 +1,7 @@
 package vector
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -103,8 +104,15 @@ func (a *Announcer) HandleLinkUp(peer ledger.NodeID) {
 		a.wasConnected[peer] = true
 		a.repeatRequests(peer.Cluster().Company)
 	}
-	if a.isBroadcasting && peer.Cluster().Company == a.self.Cluster().Company {
-		a.sendAnnouncements(a.listReadableTables(), true, peer)
+	if peer.Cluster().Company != a.self.Cluster().Company {
+		return
+	}
+	tables := a.listReadableTables()
+	for _, table := range tables {
+		delete(table.connectionHeights, peer)
+	}
+	if a.isBroadcasting {
+		a.sendAnnouncements(tables, true, peer)
 	}
 }
 
@@ -134,10 +142,10 @@ func (a *Announcer) sendMessage(message *wire.Message, orderers []ledger.NodeID)
 	}
 }
 
-// listReadableTables returns the tables of the shared collections that have a usable block, or an isolation.
+// listReadableTables returns the tables of the shared collections.
 func (a *Announcer) listReadableTables() (tables []*progressTable) {
 	for _, collection := range a.directory.Collections {
-		if table := a.findTable(collection.ID); table != nil && len(collection.Committee) > 1 && max(table.usable.Height, table.log.GetIsolationHeight()) > 0 {
+		if table := a.findTable(collection.ID); table != nil && len(collection.Committee) > 1 {
 			tables = append(tables, table)
 		}
 	}
@@ -222,16 +230,23 @@ func (a *Announcer) BroadcastSoon(id ledger.CollectionID) {
 	}
 }
 
-// FindBroadcastMinFreshHeight returns the highest MinFreshHeight that 2f+1 orderers of this company's seat of a collection have broadcast.
-func (a *Announcer) FindBroadcastMinFreshHeight(id ledger.CollectionID, seat ledger.ClusterID) uint64 {
+// FindSeatMinFreshHeight returns the lowest height of a collection that f+1 connected orderers of this company's seat, and so an
+// honest one, show to be fresh. That is at least their height when they connected. Without that many, it exceeds every height.
+func (a *Announcer) FindSeatMinFreshHeight(id ledger.CollectionID, seat ledger.ClusterID) uint64 {
 	if seat.Company != a.self.Cluster().Company {
 		return 0 // This company has been removed.
 	}
-	heights := new(heightBuffer)[:0]
-	for _, each := range a.findTable(id).broadcasts.clusters[seat.Shard].announcements {
-		heights = append(heights, each.minFreshHeight)
+	table, heights := a.findTable(id), new(heightBuffer)[:0]
+	for index, each := range table.getCluster(seat).announcements {
+		if connectionHeight, found := table.connectionHeights[seat.Orderer(index)]; found && !a.env.IsLinkDown(seat.Orderer(index)) {
+			heights = append(heights, max(each.minFreshHeight, connectionHeight))
+		}
 	}
-	return selectHighest(heights, 2*a.directory.OrdererFaults+1)
+	if len(heights) <= a.directory.OrdererFaults {
+		return math.MaxUint64
+	}
+	slices.Sort(heights)
+	return heights[a.directory.OrdererFaults]
 }
 
 // CountConfirmedLinks returns the number of orderers of another cluster whose link has come up, and has not failed since.

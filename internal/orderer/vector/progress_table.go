@@ -64,6 +64,8 @@ type progressTable struct {
 	// broadcasts is this company's progress according to its broadcasts alone. Unlike members, it does not depend
 	// on any read, so announcements that derive from it show a partner nothing about other collections.
 	broadcasts *memberProgress
+	// connectionHeights has the usable height in the first announcement on the latest connection of each orderer of this company.
+	connectionHeights map[ledger.NodeID]uint64
 
 	subscriptions []subscription
 	// unannouncedCrossHeight is the last delivered block with a cross section until that is usable, and then zero.
@@ -75,7 +77,7 @@ type progressTable struct {
 func newProgressTable(parameters ledger.Parameters, self ledger.NodeID, frontier *Frontier) *progressTable {
 	return &progressTable{
 		Frontier: frontier, parameters: parameters, self: self,
-		members: map[ledger.CompanyID]*memberProgress{}, broadcasts: newMemberProgress(parameters),
+		members: map[ledger.CompanyID]*memberProgress{}, broadcasts: newMemberProgress(parameters), connectionHeights: map[ledger.NodeID]uint64{},
 	}
 }
 
@@ -115,7 +117,13 @@ func (t *progressTable) setAnnouncement(from ledger.NodeID, received announcemen
 		t.noteAdvance(cluster, observedAt, received.receivedAt)
 	}
 	cluster.updateBacklog(t.parameters.OrdererFaults, received.receivedAt)
-	if isBroadcast && from.Cluster().Company == t.self.Cluster().Company {
+	if from.Cluster().Company != t.self.Cluster().Company {
+		return
+	}
+	if _, found := t.connectionHeights[from]; !found {
+		t.connectionHeights[from] = received.usableHeight
+	}
+	if isBroadcast {
 		t.broadcasts.setAnnouncement(from, received, t.parameters.OrdererFaults)
 	}
 }

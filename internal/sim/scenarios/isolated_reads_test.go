@@ -2,6 +2,8 @@ package scenarios
 
 import (
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -117,4 +119,77 @@ func TestClusterWithoutItsSeatReadsNoStalePosition(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The seat has too many running orderers for a standby, and too few for a quorum of its cluster.
+func TestSeatWithStoppedOrderersStillShowsIsolation(t *testing.T) {
+	t.Parallel()
+	runSeed(t, 0, sim.NewTopology(2, 1, 0, 0, "a+b+c+d", "a"), func(s *scenario) {
+		shared, private := s.FindCollection("a+b+c+d"), s.FindCollection("a")
+		shard := private.Committee[0].Shard
+		s.startNodes()
+		s.runFor(time.Second)
+		for index := range 2 {
+			s.GetNode(shared.Committee[0].Orderer(index)).Crash(sim.KillProcess)
+		}
+		write := s.isolateCompany(shared, shard)
+		read := s.submitShardRead(1, private, shared, shard)
+		s.requireOnlyReadWaits(read, private, shard)
+		s.Network.Heal()
+		s.requireReadSeesWrite(read, write)
+	})
+}
+
+// The reading cluster misses many blocks while it is down. After its start, it first hears nothing from its seat, and then gets no block for a second.
+func TestRestartedClusterReadsNoStalePosition(t *testing.T) {
+	t.Parallel()
+	runSeed(t, 0, sim.NewTopology(2, 1, 0, 0, "a+b+c+d", "a"), func(s *scenario) {
+		shared, private := s.FindCollection("a+b+c+d"), s.FindCollection("a")
+		reader := private.Committee[0]
+		s.startNodes()
+		s.awaitReceipt(s.submitAdd(2, shared, reader.Shard))
+		s.stopCluster(reader)
+		write := s.submitAdd(2, shared, reader.Shard)
+		s.awaitReceipt(write)
+		s.runFor(5 * time.Second)
+		isSeatSilent := true
+		s.Network.OnDeliver = func(from, to *simnet.Host, message *wire.Message) bool {
+			isFromSeat := from.GetID().Role() == ledger.RoleOrderer && from.GetID().Cluster() == shared.Committee[0] && to.GetID().Cluster() == reader
+			return !isFromSeat || !isSeatSilent && message.GetAnnouncements() != nil
+		}
+		s.restartNodes()
+		s.awaitReceipt(s.submitAdd(1, private, reader.Shard))
+		read := s.submitShardRead(1, private, shared, reader.Shard)
+		s.runFor(time.Second)
+		isSeatSilent = false
+		s.runFor(time.Second)
+		s.Network.OnDeliver = func(_, _ *simnet.Host, _ *wire.Message) bool { return true }
+		s.requireReadSeesWrite(read, write)
+	})
+}
+
+// c is cut off before its seat counts, so a and b remain a quorum of the three members.
+func TestIsolatedJoiningMemberAnnouncesNoFreshHeight(t *testing.T) {
+	s, pair, joinCollection := startAddition(t, sim.NewTopology(2, 1, 0, 0, "a+b", "c"), "a+b")
+	s.isDropped = func(_ ledger.NodeID, message *wire.Message) bool { return message.GetApprovals() != nil }
+	isIsolated, announcerSet := false, map[ledger.NodeID]bool{}
+	s.SendObservers = append(s.SendObservers, func(from, _ ledger.NodeID, message *wire.Message) {
+		for _, each := range message.GetAnnouncements().GetAnnouncements() {
+			if isIsolated && each.Dependency == uint64(pair.ID) && each.MinFreshHeight == math.MaxUint64 {
+				announcerSet[from] = true
+			}
+		}
+	})
+	s.Network.Schedule(15*time.Second, func() {
+		isolated, others := s.splitOrderers(3)
+		s.Network.Partition(isolated, others, simnet.PartitionNoticed)
+		isIsolated = s.getTip(pair).IsJoining(3)
+	})
+	s.Network.Schedule(17*time.Second, func() {
+		isIsolated, s.isDropped = false, nil
+		s.Network.Heal()
+	})
+	joinCollection()
+	seat := s.Parameters.ListOrderers(s.GetCommittee(pair).GetCluster(3))
+	s.requireTrue(slices.Equal(slices.Sorted(maps.Keys(announcerSet)), seat), "%v announce an isolation, expected %v", announcerSet, seat)
 }

@@ -1,6 +1,6 @@
 # A faulty executor leaks data through the times of its releases
 
-**No release policy removes it; its rate is a trade-off.** Known since [the first measurements](../../timing-channel.md). [The deadlines](../../release-budget.md) reduce the rate, but not to zero.
+**Open.** No release policy removes it from a degraded cluster, and in a healthy one its rate is a trade-off. Known since [the first measurements](../../timing-channel.md). [The deadlines](../../release-budget.md) reduce the rate, but not to zero.
 
 **Symptom.** In the simulator, an executor and a filter that delay one release in 32 by 40 ms send a faulty orderer 5.4 bit/s. With a delay of 1 ns, the same estimate is 0.
 

@@ -1,6 +1,6 @@
 # The requested block interval shows a rival's volume
 
-**No fix exists on shared machines.** A recorded cost of [the block budget](../../block-budget.md), reproduced in the simulator.
+**Open.** Hiding the fact of an overload conflicts with the required throughput. Nothing below shows that the request must reveal as much as it does. It is a recorded cost of [the block budget](../../block-budget.md), reproduced in the simulator.
 
 **Symptom.** When writes to 15 other collections overload a supplier's orderers, those request a block interval from a maker that is in none of them. Without that load, the maker gets no request.
 
@@ -18,7 +18,7 @@ The simulator dropped the hub's requests to the maker. One run of each, with 15 
 
 The maker's own latency shows the overload, and even a load that causes no request. Without the requests, its collection also had 420 complaints about its leader instead of 193.
 
-## Why no fix exists
+## Why the overload itself shows
 
 1. To hide the rivals' volume, the hub must serve the maker at the same times whether the rivals are idle or saturate it.
 2. The maker then gets, even while they are idle, only the capacity that is left when they all use their most. That is a fixed share of each core, disk and link, with a fixed schedule.

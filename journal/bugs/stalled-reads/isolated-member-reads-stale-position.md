@@ -15,6 +15,10 @@ and respects its minimum. A cluster that had lost only its own company's seat di
 
 It is a rule for voting, so it applies to format 3 too. Orderers of v0.3.0 do not get the seat's broadcast.
 
+**Gaps of the first attempt,** found by a model-run test and a model-written review. A follower took the bound that 2f+1 orderers of its seat had last broadcast, and zero without one.
+It therefore read old positions for about 3 s after a start beside a silent seat, and without limit if two of the seat's four orderers were stopped. It now needs f+1 connected orderers that show a height
+to be fresh, and at least their heights at the connection. The seat also counted members instead of asking the committee for a quorum, which missed a joining member.
+
 **Rejected on paper.** Asking the dependency's quorum before each read adds a round trip between companies, shows them every read, and stops reads during any outage of that quorum.
 A lease needs traffic in idle collections, and stops them likewise. A standby that polls without a read adds traffic to every outage.
 
@@ -23,4 +27,5 @@ No node can tell those cases from the partition. The first read after a pause wa
 
 **What remains.** A silent link times out after 20 to 25 s. A seat that is connected but lags reads at its own height, and one faulty partner can give a standby an old block as its latest.
 
-**Tests.** `TestIsolatedMemberReadsNoStalePosition`, `TestVotersOfIsolatedMemberAcceptNoStaleRead` and `TestClusterWithoutItsSeatReadsNoStalePosition`.
+**Tests.** `TestIsolatedMemberReadsNoStalePosition`, `TestVotersOfIsolatedMemberAcceptNoStaleRead`, `TestClusterWithoutItsSeatReadsNoStalePosition`,
+`TestSeatWithStoppedOrderersStillShowsIsolation`, `TestRestartedClusterReadsNoStalePosition` and `TestIsolatedJoiningMemberAnnouncesNoFreshHeight`.
