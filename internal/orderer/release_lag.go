@@ -12,9 +12,10 @@ import (
 type releaseLag struct {
 	// lateSince is the first of the consecutive releases that took over vector.MaxReadLateness, or zero.
 	lateSince time.Time
-	// sustainedLag is the latency of the last release, at releasedAt, if its block was delivered after lateSince. One outage causes none.
-	sustainedLag time.Duration
-	releasedAt   time.Time
+	// peakLag is the highest latency since periodStart of the blocks that were delivered after lateSince, so one outage causes none.
+	// previousPeakLag is that of the period before. The last latency alone would let a read precede a lag that varies.
+	peakLag, previousPeakLag time.Duration
+	periodStart, releasedAt  time.Time
 }
 
 // noteRelease takes the delivery time of the oldest block for which a release was owed.
@@ -25,7 +26,10 @@ func (r *releaseLag) noteRelease(deliveredAt, now time.Time) {
 	case r.lateSince.IsZero() || deliveredAt.Sub(r.releasedAt) > vector.ReleaseTimeout:
 		*r = releaseLag{lateSince: now, releasedAt: now}
 	case deliveredAt.After(r.lateSince):
-		r.sustainedLag, r.releasedAt = latency, now
+		if timing.GetRemaining(vector.ReleaseTimeout, r.periodStart, now) == 0 {
+			r.periodStart, r.previousPeakLag, r.peakLag = now, r.peakLag, 0
+		}
+		r.peakLag, r.releasedAt = max(r.peakLag, latency), now
 	}
 }
 
@@ -33,7 +37,7 @@ func (r *releaseLag) noteRelease(deliveredAt, now time.Time) {
 func (l *collectionLog) measureExecutionLag() (sustainedLag time.Duration, isOverdue bool) {
 	now := l.env.Now()
 	if timing.GetRemaining(vector.ReleaseTimeout, l.releaseLag.releasedAt, now) > 0 {
-		sustainedLag = l.releaseLag.sustainedLag
+		sustainedLag = max(l.releaseLag.peakLag, l.releaseLag.previousPeakLag)
 	}
 	deliveredAt, isOwed := l.budgetShare.Work.FindOldestUnanswered()
 	return sustainedLag, isOwed && now.Sub(deliveredAt) > max(sustainedLag, vector.MaxReadLateness)

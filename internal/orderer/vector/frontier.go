@@ -34,7 +34,7 @@ type Log interface {
 	GetHeader(height uint64) *ledger.Header
 	// GetAnsweredHeight returns a height that this cluster's executors have passed.
 	GetAnsweredHeight() uint64
-	// MeasureExecutionLag returns the latency of those executors' releases while it stays above MaxReadLateness, and otherwise
+	// MeasureExecutionLag returns the highest recent latency of those executors' releases while it stays above MaxReadLateness, and otherwise
 	// zero. isOverdue means that they have owed a release for longer than both.
 	MeasureExecutionLag() (sustainedLag time.Duration, isOverdue bool)
 	// GetMinFreshHeight returns the height below which a read at moment could miss blocks that this company has not heard of.

@@ -68,7 +68,7 @@ so the leader now paces its blocks at 65 ms once a quarter of those have passed.
 | Another shard reads the dependency | 8.5 s | 7.5 to 9.2 s | 14 ms |
 | Another shard reads a collection that reads it | 8.5 s | 7.5 to 9.2 s | 15 ms |
 | A write every 4 ms in the reading collection | 9.3 s | 8.5 to 9.9 s | 66 ms |
-| The executors lag, instead of the orderers | 7 s | 7.7 to 8.8 s | 51 ms |
+| The executors lag, instead of the orderers | 7 s or more | 7.5 to 8.7 s | 31 ms |
 
 **Rejected on paper.** Late execution without a limit stops a private shard for the whole lag. Withholding the other reads at every lag would make a short overload offer all of their batches to every voter.
 Pacing the dependency lets one member throttle all.

@@ -12,7 +12,8 @@ it also failed both ways: it rejected every read while a release was that old, a
 **Fix.** Orderers announce how far backlogged executors have come, and the leader treats them as [a cluster that lags](../coupled-progress/lagging-shard-starves-reads.md). Only the submitter's company counts.
 
 **Failed attempt.** Announcing a backlog only while a release was overdue still delayed writes by 7.5 s at a lag of 7 s. Admission stops a cluster's own submissions during a lag, so after each release
-none is owed. An orderer now keeps the latency of the last release for 15 s, if that block was delivered after an earlier late release.
+none is owed. An orderer now keeps the highest recent latency for 15 s, of the blocks that were delivered after an earlier late release.
+The last latency alone delayed writes by 0.8 s, because the lag varied.
 
 **Cost.** Reads wait for the executors' lag. In format 3 they wait until it falls below 5 s. Without releases for the cluster's own clients, a lag shows only at timed checkpoints.
 
