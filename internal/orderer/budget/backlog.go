@@ -91,20 +91,20 @@ func (b *backlog) removeThrough(height uint64, now time.Time) {
 	b.growth = b.sustainedLag - b.lowestLag
 }
 
-// getWork returns the work that counts against the window. The executors have probably executed
+// selectWindowStep returns the slowdown that the window needs. The executors have probably executed
 // the blocks before the first marker, unless its release is late.
-func (b *backlog) getWork(now time.Time) time.Duration {
+func (b *backlog) selectWindowStep(now time.Time) step {
 	switch {
 	case len(b.markers) == 0:
 		return 0
 	case timing.GetRemaining(releaseTimeout, b.markers[0].deliveredAt, now) == 0:
-		return b.deliveredWork - b.window.answeredWork
+		return b.window.selectStep(b.deliveredWork-b.window.answeredWork, minLateWindowWork, now)
 	default:
-		return b.deliveredWork - b.markers[0].deliveredWork + b.markers[0].ownWork
+		return b.window.selectStep(b.deliveredWork-b.markers[0].deliveredWork+b.markers[0].ownWork, minWindowWork, now)
 	}
 }
 
 // isCompeting reports whether the executors are working on an excessive backlog.
 func (b *backlog) isCompeting(now time.Time) bool {
-	return (b.isExcessive || b.window.selectStep(b.getWork(now), now) > 0) && timing.GetRemaining(stallTimeout, b.progressAt, now) > 0
+	return (b.isExcessive || b.selectWindowStep(now) > 0) && timing.GetRemaining(stallTimeout, b.progressAt, now) > 0
 }

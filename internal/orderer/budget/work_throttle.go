@@ -82,7 +82,7 @@ func (w *WorkThrottle) updateRequest(voters []ledger.NodeID) (isSent bool) {
 		growthSteps := int(w.backlog.growth / escalationLag)
 		// The backlogged collections share the executors.
 		own = step(min(1+bits.Len(uint(b.countCompetingBacklogs(now)-1))+growthSteps, int(maxSlowdownStep)))
-		own = min(max(own, w.backlog.window.selectStep(w.backlog.getWork(now), now)), w.getMaxStep())
+		own = min(max(own, w.backlog.selectWindowStep(now)), w.getMaxStep())
 	}
 	if !w.toVoters.isOutdated(own, now) {
 		return false

@@ -7,8 +7,9 @@ import (
 
 const (
 	// A header omits keys and free steps, so a block can take 16 times its declared work. minWindowWork is then
-	// about 6 s on a quarter of a core.
+	// about 6 s on a quarter of a core. Executors that are late may also be pausing for a snapshot, and get less.
 	minWindowWork, maxWindowWork = 100 * time.Millisecond, 3 * time.Second
+	minLateWindowWork            = 40 * time.Millisecond
 	// Under a constant load, the decayed sum of the answered work is what the executors answer in answerPeriod.
 	answerHalfLife = time.Second
 	answerPeriod   = float64(answerHalfLife/time.Second) / math.Ln2
@@ -35,11 +36,11 @@ func (w *workWindow) noteAnswered(answeredWork time.Duration, now time.Time) {
 	w.answeredWork = answeredWork
 }
 
-// selectStep returns zero if backlogWork is within the window. Otherwise it returns the lowest
+// selectStep returns zero if backlogWork is within the window, which is at least minWork. Otherwise it returns the lowest
 // step that limits ordering to the executors' recent rate, divided by drainFactor.
-func (w *workWindow) selectStep(backlogWork time.Duration, now time.Time) step {
+func (w *workWindow) selectStep(backlogWork, minWork time.Duration, now time.Time) step {
 	recentSeconds := w.recentSeconds.getValue(now)
-	if backlogWork.Seconds() < min(max(recentSeconds, minWindowWork.Seconds()), maxWindowWork.Seconds()) {
+	if backlogWork.Seconds() < min(max(recentSeconds, minWork.Seconds()), maxWindowWork.Seconds()) {
 		return 0
 	}
 	selected := step(1)
