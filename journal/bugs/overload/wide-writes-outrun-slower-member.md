@@ -23,8 +23,9 @@ Beyond that, ordering is limited to half of their recent rate. That needs no rel
 - Voters at first obeyed the higher requests in every format, which a model-written review found. They then reported those as misbehavior before format 4, and so accused an honest peer that had
   committed the change of format first; seeds 60 and 99 of `TestFixedSeeds` showed that. They now drop such a request, which its sender renews.
 - The window first counted only the work from the oldest block that lacks its release. The put then waited 18 s in two runs. Once that release is 500 ms late, the blocks before it count too.
+- With a least window of 100 ms also for a late release, the put waited 5 to 14 s in four runs, and 20 s in one on busy cores. It is now 40 ms in that case.
 
-**Cost.** When a cluster's executors stop, its busy collections are slowed for 15 s, from 100 ms of unanswered work instead of 3 s. That is about 3,300 small transactions, and they then get about 1,000 per second and shard.
-A burst above that size on an idle collection waits for its first releases. A faulty member can limit a shared collection to about 320 KiB per second and shard, instead of 5 MiB.
+**Cost.** When a cluster's executors stop, its busy collections are slowed for 15 s, from 40 ms of unanswered work instead of 3 s. That is about 1,300 small transactions, and they then get about 1,000 per second and shard.
+A burst above 100 ms of work on an idle collection waits for its first releases. A faulty member can limit a shared collection to about 320 KiB per second and shard, instead of 5 MiB.
 
 **Tests.** `TestLagIsBoundedBeforeTheFirstCheckpointOfSlowerMember`, `TestWindowHardlyDelaysFastExecutors` and `TestWideWritesCannotOutrunSlowerExecutors`. `TestKnownBugWideWritesOutrunSlowerExecutorsInFormat3` shows what remains.
