@@ -66,7 +66,7 @@ type state struct {
 	Collections map[string]*collectionState `json:"collections"`
 	// Revision is the number of the last update.
 	Revision uint64 `json:"revision"`
-	// RevisionTags lacks the revisions of version 0.3.0, and those before the last RecoverState.
+	// RevisionTags lacks the revisions of version 0.3.0 and of FinishReshare, and those before the last RecoverState.
 	RevisionTags config.RevisionTags `json:"revision_tags,omitempty"`
 	// RevisionGap is the number of revisions that the next update skips.
 	RevisionGap uint64 `json:"revision_gap,omitempty"`

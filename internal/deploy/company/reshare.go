@@ -160,9 +160,7 @@ func (d *Directory) FinishReshare(transcriptPath, outputDirectory string) error 
 	executors := slices.DeleteFunc(member.Parameters.ListCompanyNodes(member.GetID()), func(node ledger.NodeID) bool {
 		return node.Role() != ledger.RoleExecutor || slices.Contains(replaced, node)
 	})
-	if err := d.advanceRevision(); err != nil {
-		return err
-	}
+	d.advanceRevision()
 	d.state.Inventory = cmp.Or(d.state.ReshareInventory, d.state.Inventory)
 	d.state.ReshareRequest, d.state.ReshareInventory, d.state.ReshareSecret = nil, nil, nil
 	return d.commitUpdates(outputDirectory, func(stagingDirectory string) error {

@@ -12,7 +12,8 @@ import (
 // A node whose last revision is older than the last maxRevisionTagCount cannot tell which copy of the directory has issued it.
 const maxRevisionTagCount, revisionTagBytes = 256, 12
 
-// addRevisionTag gives the current revision a new tag, which the nodes' certificates then carry.
+// addRevisionTag gives the current revision a new tag, which the nodes' certificates then carry. Every update
+// of that revision must have a certificate, since a node with one of version 0.3.0 takes a tag of its revision for another copy's.
 func (d *Directory) addRevisionTag() error {
 	tag, tags := make([]byte, revisionTagBytes), config.RevisionTags{}
 	if _, err := io.ReadFull(d.env.Random, tag); err != nil {

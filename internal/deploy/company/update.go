@@ -113,7 +113,8 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 			c.UnstartedGeneration = &generation
 		}
 	}
-	if err := d.advanceRevision(); err != nil {
+	d.advanceRevision()
+	if err := d.addRevisionTag(); err != nil {
 		return 0, err
 	}
 	return d.state.Revision, d.commitUpdates(options.OutputDirectory, func(stagingDirectory string) error {
@@ -149,11 +150,10 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 	})
 }
 
-func (d *Directory) advanceRevision() error {
+func (d *Directory) advanceRevision() {
 	d.state.Revision, d.state.RevisionGap, d.state.LaterRevisions = d.computeNextRevision(), 0, nil
-	d.company.TLSAuthority.Revision = d.state.Revision
+	d.company.TLSAuthority.Revision, d.company.TLSAuthority.RevisionTag = d.state.Revision, nil
 	d.recordIssuedRetentions(d.state.Revision)
-	return d.addRevisionTag()
 }
 
 func (d *Directory) hasKey(node ledger.NodeID) bool {

@@ -13,6 +13,9 @@ knows that the directory is an old copy, and refuses any change to those setting
 **Rejected.** The revision in which each setting last changed, as for retentions. Only some updates have the wiring, so a node that skipped one would refuse the right value.
 A field in `config.json` would keep v0.3.0 from reading it.
 
+**Regression.** The first version also tagged the revision of `finish-reshare`, whose updates have no certificate. A model-run test showed that a node with a certificate of v0.3.0 then took
+the only directory for an old copy. Only revisions that renew every certificate now get a tag.
+
 **Limit.** Updates that v0.3.0 writes or applies are not checked, nor is that of `company restore`, which must be able to move nodes.
 
-**Test.** `TestOldDirectoryCannotRevertLifetimeWiringOrAddresses`.
+**Tests.** `TestOldDirectoryCannotRevertLifetimeWiringOrAddresses` and `TestOnlyCompanyDirectoryChangesSettingsAfterAReplacement`.
