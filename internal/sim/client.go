@@ -154,6 +154,7 @@ func (c *Client) newRequest(collection *ledger.Collection, shard int, isCrossSha
 		r.ordererIndex, r.timeout = (r.ordererIndex+1)%w.Parameters.OrdererCount(), min(2*r.timeout, maxRetryTimeout)
 		c.sendRequest(r)
 	})
+	w.trackRequest(r)
 	return r
 }
 
@@ -247,7 +248,7 @@ func (c *Client) handleAnswer(from ledger.NodeID, answer *wire.Receipts) {
 	}
 	isLatest, needsNewSubmission := a.sealed == a.request.sealed, false
 	for index := range receipts {
-		c.handleReceipt(a.request, a.transactions[index], &receipts[index])
+		c.handleReceipt(a.request, a.transactions[index], w.resolvePrunedRetry(a.collection, a.transactions[index], &receipts[index]))
 		if requiredBytes := int(receipts[index].Result.RequiredBytes); requiredBytes > a.draft.ResultBytes[index] {
 			a.draft.ResultBytes[index], needsNewSubmission = requiredBytes+requiredBytes/4, true
 		}

@@ -37,10 +37,16 @@ func (w *World) StartQueries() (stop func()) { return w.startQueries() }
 
 // checkPrunedQuery requires that the earliest position in a query's refusal is older than the retention.
 func (w *World) checkPrunedQuery(collection *ledger.Collection, request *wire.Query, receipt *submission.Receipt) {
-	source := w.monitor.findChain(cmp.Or(ledger.CollectionID(request.GetCollection()), collection.ID))
-	tip, earliest := source.getTip(), w.findHeader(source.collection, receipt.Result.EarliestPosition+1)
-	if seconds := tip.VersionRetention.GetSeconds(); seconds == 0 || tip.GetLogTimeNs()-earliest.GetLogTimeNs() < int64(seconds)*int64(time.Second) {
+	if !w.hasLeftRetention(cmp.Or(ledger.CollectionID(request.GetCollection()), collection.ID), receipt.Result.EarliestPosition) {
 		w.ReportViolation("%s:%d was refused, although position %d is retained", collection.Name, receipt.Position, receipt.Result.EarliestPosition)
 	}
 	w.Counters["query/pruned"]++
+}
+
+// hasLeftRetention reports whether the block with the position after earliestPosition is older than the collection's retention of versions.
+func (w *World) hasLeftRetention(id ledger.CollectionID, earliestPosition uint64) bool {
+	source := w.monitor.findChain(id)
+	tip, earliest := source.getTip(), w.findHeader(source.collection, earliestPosition+1)
+	seconds := tip.VersionRetention.GetSeconds()
+	return seconds > 0 && tip.GetLogTimeNs()-earliest.GetLogTimeNs() >= int64(seconds)*int64(time.Second)
 }

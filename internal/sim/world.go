@@ -68,6 +68,8 @@ type World struct {
 	queries      queryLoad
 	contracts    contractLoad
 	violation    error
+	// capture is nil before CaptureOutcomes.
+	capture *outcomeCapture
 	// operators is indexed by company ID minus one.
 	operators                                    []*Operator
 	hasChanges, hasCollectionChanges, hasUpgrade bool

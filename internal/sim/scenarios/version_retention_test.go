@@ -39,7 +39,7 @@ func (s *scenario) waitUntilErased(collection *ledger.Collection, position uint6
 	s.requireNoError(s.RunUntil(2*time.Minute, "erasure", func() bool { return s.getErasedPosition(collection) >= position }))
 }
 
-// The retention exceeds the random outages, since a later retry would get no receipt.
+// The random outages can exceed the retention.
 func TestBasesRaceWithOutagesAndStateTransfers(t *testing.T) {
 	t.Parallel()
 	runSeed(t, 0, newTopology(2, "a", "a+b"), raceBases)
@@ -47,8 +47,9 @@ func TestBasesRaceWithOutagesAndStateTransfers(t *testing.T) {
 
 func raceBases(s *scenario) {
 	private, shared := s.FindCollection("a"), s.FindCollection("a+b")
+	s.CaptureOutcomes(4 * time.Second)
 	s.startNodes()
-	s.retainVersions(16*time.Second, 1, 2)
+	s.retainVersions(4*time.Second, 1, 2)
 	outdated := s.GetNode(ledger.ClusterID{Company: 2}.Executor(1))
 	stopLoad := s.StartLoad(600 * time.Millisecond)
 	s.runFor(2 * time.Second)
@@ -56,7 +57,7 @@ func raceBases(s *scenario) {
 	s.waitUntilErased(shared, s.getTip(shared).GetLastPosition())
 	s.StartQueries()
 	stopFaults := s.StartFaults()
-	s.runFor(7 * time.Second)
+	s.runFor(15 * time.Second)
 	stopFaults()
 	s.requireNoError(s.RunUntil(2*time.Minute, "readiness", func() bool {
 		return len(s.ListNodes(func(n *sim.Node) bool { return !n.GetStatus().Ready })) == 0
@@ -155,5 +156,21 @@ func TestExecutorWithABaseRecoversFromEachDamagedFile(t *testing.T) {
 			s.runUntil("readiness without a file of "+kind, func() bool { return n.GetStatus().Ready })
 		}
 		eraseTip()
+	})
+}
+
+func TestOutcomeThatLeftTheRetentionIsCheckedInTheHistory(t *testing.T) {
+	t.Parallel()
+	runSeed(t, 0, newTopology(1, "a"), func(s *scenario) {
+		collection := s.FindCollection("a")
+		s.CaptureOutcomes(4 * time.Second)
+		s.startNodes()
+		s.retainVersions(4*time.Second, 1)
+		s.isDropped = func(to ledger.NodeID, _ *wire.Message) bool { return to.Role() == ledger.RoleClient }
+		write := s.submitAdd(1, collection, 0)
+		s.waitUntilErased(collection, s.getTip(collection).GetLastPosition()+1)
+		s.isDropped = nil
+		s.awaitReceipt(write)
+		s.requireTrue(s.Counters["transaction/pruned outcome"] == 1, "the retry was not answered with history_pruned")
 	})
 }
