@@ -69,8 +69,9 @@ func checkSequencesOfEncodings(t *testing.T, format ledger.Format) {
 		}
 		encodings := []int{sequence / 2 % encodingCount, sequence / 6 % encodingCount, sequence / 18, unbound}
 		trueShard := slices.Min(encodings) % unbound
-		if format.GetRules().ConfirmsBindings && trueShard == 0 && slices.Contains(encodings, 1) {
-			continue // One version has keys on only one of the shards, and false keys leave no outcome.
+		// One version has keys on only one of the shards. From format 4 on, false keys leave no outcome.
+		hasFalseKeys := func(encoding int) bool {
+			return format.GetRules().ConfirmsBindings && encoding != unbound && encoding != trueShard
 		}
 		for _, encoding := range encodings {
 			if encoding == unbound {
@@ -87,15 +88,16 @@ func checkSequencesOfEncodings(t *testing.T, format ledger.Format) {
 		}
 		w.waitUntilIdle()
 		receipts := w.collectReceipts(w.all)
-		isRefused, first := encodings[0] == unbound, &receipts[requests[0]][0]
+		firstIndex := slices.IndexFunc(encodings, func(encoding int) bool { return !hasFalseKeys(encoding) })
+		isRefused, first := encodings[firstIndex] == unbound, &receipts[requests[firstIndex]][0]
 		for index, r := range requests {
 			receipt := &receipts[r][0]
 			isUpgraded := receipt.Result.Reason == wire.Reason_REASON_CONTRACT_UPGRADED
 			isFinalRefusal := isUpgraded && !receipt.Result.Provisional
-			isValid := !isFinalRefusal && (index > 0 || !isUpgraded)
+			isValid := !isFinalRefusal && (index > firstIndex || !isUpgraded)
 			if isRefused && encodings[index] == unbound {
 				isValid = isFinalRefusal && receipt.Position == first.Position
-			} else if isRefused || encodings[index] == unbound {
+			} else if isRefused || encodings[index] == unbound || hasFalseKeys(encodings[index]) {
 				isValid = receipt.Result.Provisional
 			}
 			if !isValid {
