@@ -440,7 +440,7 @@ An independent model-written review checked both changes after they were merged.
 
 | Change | Verdict |
 |---|---|
-| `TestBasesRaceWithOutagesAndStateTransfers` got a retention of 16 s and 7 s of faults, in place of 4 s and 15 s | **Milder, but it hid no bug that we could find.** The harsher version timed out in 4 of 16 seeds, each with retries that ended as `history_pruned`. That is documented behavior, which the simulator's client repeats forever. With a client that accepts it, all 16 passed. Such a run compares the replicas but not the history, whose checker needs every outcome, so the test stays as it is |
+| `TestBasesRaceWithOutagesAndStateTransfers` got a retention of 16 s and 7 s of faults, in place of 4 s and 15 s | **Milder, but it hid no bug that we could find.** The harsher version timed out in 4 of 16 seeds, each with retries that ended as `history_pruned`. That is documented behavior, which the simulator's client repeats forever. With a client that accepts it, all 16 passed. Such a run compared the replicas but not the history, whose checker needs every outcome. The test [has its 4 s and 15 s again](test-changes-format-4.md#the-race-of-bases) |
 | `TestLeaderMayFollowRequestedIntervalButNotExceedIt` injects a request for 62.5 ms, where a slow firewall had caused one for 80 ms | **As strict for the leader and the voters.** The bounds are unchanged, and the last request outlasts the slow leader's 3 s. It no longer covers the path from a firewall's latency to the request, which only the unit test `TestSlowFirewallIsAnOverload` does |
 | The budget's unit tests were rewritten with its controller | They keep the thresholds of f+1 and 2f+1 requests, their expiry and the refusal of invalid messages. The deleted tests belong to deleted mechanisms. No unit test now bounds what one flooded collection takes from the others |
 

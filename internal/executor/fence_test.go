@@ -106,3 +106,17 @@ func checkSequencesOfEncodings(t *testing.T, format ledger.Format) {
 		}
 	}
 }
+
+// The read of a collection that is no dependency would otherwise be refused first.
+func TestCallOfUninstalledVersionGetsNoRefusalThatItsKeysCause(t *testing.T) {
+	w := newWorldWithContract(t)
+	w.executeBlock(w.all, w.all.newApproval(maker, 2), w.all.newApproval(supplier, 2))
+	for version, expected := range []wire.Reason{wire.Reason_REASON_CONTRACT_UPGRADED, wire.Reason_REASON_NOT_A_DEPENDENCY, wire.Reason_REASON_CONTRACT_NOT_FOUND} {
+		operation := newSumCall(uint64(version+1), 0, formatKeyOnShard(w, 0, 0), formatKeyOnShard(w, 0, 1))
+		call := operation.GetCall()
+		call.Written[0], call.Written[1], call.Collections = true, false, []uint64{0, 77}
+		if result := w.executeBlock(w.all, w.all.newKeyedRequest(fmt.Sprint(version), operation))[0]; result.Reason != expected {
+			t.Errorf("the call of version %d has the result %v, expected %v", call.Version, result, expected)
+		}
+	}
+}
