@@ -17,7 +17,7 @@ import (
 
 // outcomeCapture is the state of World.CaptureOutcomes.
 type outcomeCapture struct {
-	// minAge is the time for which a request must have been pending before its outcomes are read.
+	// minAge is the log time for which a request must have been pending before its outcomes are read.
 	minAge time.Duration
 	// requests includes all those that lack a receipt, oldest first.
 	requests []trackedRequest
@@ -27,7 +27,8 @@ type outcomeCapture struct {
 
 type trackedRequest struct {
 	*request
-	createdAt time.Duration
+	// logTimeNs is that of its collection's last block when it was created. A leader's clock can make the log time outrun the virtual time.
+	logTimeNs int64
 }
 
 // CaptureOutcomes lets a later transaction complete with history_pruned, if its outcome has left the retention, which is
@@ -44,16 +45,16 @@ func (w *World) CaptureOutcomes(minRetention time.Duration) {
 
 func (w *World) trackRequest(r *request) {
 	if w.capture != nil {
-		w.capture.requests = append(w.capture.requests, trackedRequest{r, w.Network.GetElapsed()})
+		w.capture.requests = append(w.capture.requests, trackedRequest{r, w.monitor.findChain(r.collection.ID).getTip().GetLogTimeNs()})
 	}
 }
 
 // capturePendingOutcomes reads the disk of an executor if it may have an outcome in collection id that is still missing.
 func (n *Node) capturePendingOutcomes(id ledger.CollectionID) {
-	capture, isMissing := n.world.capture, map[string]bool{}
+	capture, isMissing, logTimeNs := n.world.capture, map[string]bool{}, n.world.monitor.findChain(id).getTip().GetLogTimeNs()
 	capture.requests = slices.DeleteFunc(capture.requests, trackedRequest.isComplete)
 	for _, r := range capture.requests {
-		if r.collection.ID != id || r.draft.Cluster.Shard != n.ID.Cluster().Shard || n.world.Network.GetElapsed()-r.createdAt < capture.minAge {
+		if r.collection.ID != id || r.draft.Cluster.Shard != n.ID.Cluster().Shard || time.Duration(logTimeNs-r.logTimeNs) < capture.minAge {
 			continue
 		}
 		for _, t := range r.transactions {
