@@ -19,6 +19,16 @@ No profile exists of the run on 352 machines, so that it had these causes is an 
 **Fix.** A scan asks the gate about the oldest waiting read of each dependency, submitter and section. The announcements of one turn of the event loop cause one scan, and urgent batches scan a long queue at a bounded rate.
 A batch has one verification job at a time, and an orderer caches its recent valid submissions.
 
+These are all runs of the first test, on four cores of a busy machine. The limit follows the CPU time that each run first measured, so it varies.
+
+| Build | The slowest read, at a limit in cores |
+|---|---|
+| v0.3.0 | 64 s at 0.066, 68 s at 0.056, 63 s at 0.061, 62 s at 0.069, 60 s at 0.067. Under 1 s without a limit |
+| 98c05a55, with format 4's fixed bounds and without this fix | 43 s at 0.068, 18 s at 0.059 |
+| With this fix | 6 s at 0.067, 19 s at 0.058, 13 s at 0.065, 10 s at 0.070. **At 0.043, some reads got no receipt,** and the median took 16 s |
+
+Nobody has examined that last run. Its limit may be below what 300 tx/s need, or another cause may remain.
+
 With only the first fix, `pinegate`'s backlog after 30 s of load drained in 22 to 27 s, against 60 s or more with v0.3.0, in three alternating runs of each.
 
 **Failed attempts.** Limiting only one company's voters, to a tenth for 10 s and then to half, caused no lasting stall in v0.3.0: its origins stop forming batches, so the backlog stays small. The first fix alone did not end the stall of the limited voters.
