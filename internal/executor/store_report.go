@@ -31,11 +31,15 @@ func ReportCollection(store *records.Store, directory *ledger.Directory, collect
 }
 
 // ReportProgress is the part of ReportCollection that also holds for a later copy of a running executor's store.
+// It syncs the reported blocks, since damage after the last recorded sync counts as a torn write.
 func ReportProgress(store *records.Store, collection *ledger.Collection) (*wire.CollectionReport, error) {
 	if err := store.CheckComplete(uint64(collection.ID)); err != nil {
 		return nil, err
 	}
 	progress, err := ReadProgress(store, collection.ID)
+	if err == nil {
+		err = store.Sync(uint64(collection.ID))
+	}
 	// Before its first block, an added member has the state after the join block.
 	return &wire.CollectionReport{Collection: uint64(collection.ID), Height: progress.Height, Position: max(progress.Position, collection.GetGenesisPosition())}, err
 }

@@ -62,6 +62,9 @@ func CheckStateIsStored(store *records.Store, collection, position uint64) error
 	if base := store.GetBase(collection); position < base.GetPosition() {
 		return fmt.Errorf("a base at position %d has replaced position %d: %w", base.Position, position, records.ErrIncomplete)
 	}
+	if progress.Height > 0 && progress.Position < position {
+		return fmt.Errorf("the intact blocks end at position %d, expected %d: %w", progress.Position, position, records.ErrIncomplete)
+	}
 	if progress.Height == 0 && store.MeasureLogBytes(collection) > 0 {
 		return records.ErrIncomplete
 	}

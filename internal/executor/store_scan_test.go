@@ -6,6 +6,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
@@ -79,4 +80,22 @@ func TestOfflineScanRefusesAStoreInItsFirstStateTransfer(t *testing.T) {
 		t.Errorf("position 0 has the key %q", key)
 		return nil
 	}), records.ErrIncomplete)
+}
+
+// A start takes damage after the last recorded sync for a torn write, so a backup of v0.3.0 can end before its report.
+func TestOfflineScanRefusesAPositionThatTheStoreLacks(t *testing.T) {
+	store := newJoinedStore()
+	storeBlock(t, store, 8, 21)
+	require.ErrorIs(t, ScanUnpurgedRecords(t.Context(), store, scannedCollection, 22, func(_, _ []byte) error { return nil }), records.ErrIncomplete)
+}
+
+func TestReportedBlocksCountAsSynced(t *testing.T) {
+	backend := memorykv.New()
+	store := records.NewStore(backend)
+	require.Value(store.InstallGenesisRecords(scannedCollection, nil))
+	storeBlock(t, store, 1, 1)
+	require.Value(ReportProgress(store, &ledger.Collection{ID: scannedCollection}))
+	file := require.Value(backend.GetFiles().Open(require.Value(backend.GetFiles().List("values"))[0]))
+	require.NoError(t, file.Truncate(file.GetSize()-1))
+	require.ErrorIs(t, records.VerifyFiles(backend, func(string) bool { return true }), kv.ErrCorrupt)
 }
