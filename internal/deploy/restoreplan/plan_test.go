@@ -2,6 +2,7 @@ package restoreplan
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -86,6 +87,17 @@ func TestReportsFromBothSidesOfRestartAreRefused(t *testing.T) {
 	for height, isValid := range map[uint64]bool{7: true, 8: false} {
 		if err := (sourceList{restarted, buildBackup(follower.Executor(0), height, 0)}).checkOneLog(); (err == nil) != isValid {
 			t.Errorf("a store through block %d gives the error %v", height, err)
+		}
+	}
+}
+
+func TestOrdererThatHasNotRunSinceARestoreIsToldToStart(t *testing.T) {
+	restarted, unstarted := buildBackup(seat.Orderer(0), 12, 0), buildSurvivors(follower, 1, 8, 0)[0]
+	restarted.Position, restarted.tip.Restarts = 1000, ledger.Restarts{{Height: 7, LastPosition: 7, NextPosition: 1000}}
+	for position, expected := range map[uint64]string{0: "omit one of them", 1000: "start that orderer once"} {
+		unstarted.restartPosition = position
+		if err := (sourceList{restarted, unstarted}).checkOneLog(); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("with the restart position %d, the error is %v, expected %q", position, err, expected)
 		}
 	}
 }

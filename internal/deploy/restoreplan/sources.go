@@ -27,6 +27,8 @@ type source struct {
 	node       ledger.NodeID
 	isSurvivor bool
 	timeNs     int64
+	// restartPosition is that of the last restart in the node's configuration, in any collection.
+	restartPosition uint64
 	// tip and checkpoints are verified, and only an orderer has them.
 	tip         *ledger.Header
 	checkpoints []ledger.Checkpoint
@@ -42,6 +44,7 @@ func listSources(directory *ledger.Directory, collection *ledger.Collection, rep
 				continue
 			}
 			s := &source{CollectionReport: reported, path: report.Path, node: ledger.NodeID(report.Node), isSurvivor: report.IsSurvivor, timeNs: report.TimeNs}
+			s.restartPosition = report.RestartPosition
 			if s.node.Role() == ledger.RoleOrderer {
 				if err := s.verifyOrdererReport(directory, collection); err != nil {
 					return nil, fmt.Errorf("%s: %w", report.Path, err)
@@ -137,7 +140,12 @@ func (l sourceList) checkOneLog() error {
 	}
 	restarts := orderers[0].tip.Restarts
 	for _, s := range l {
-		if restarts.ExcludesState(s.Height, s.Position) {
+		isAbandoned := restarts.ExcludesState(s.Height, s.Position)
+		if isAbandoned && s.isSurvivor && s.node.Role() == ledger.RoleOrderer && s.restartPosition >= restarts.GetPosition() {
+			return fmt.Errorf("the orderer of %s has not run since the last restore, so it still has blocks that this has abandoned; "+
+				"start that orderer once, with the other nodes, and then repeat the procedure with new reports", s.path)
+		}
+		if isAbandoned {
 			return fmt.Errorf("%s has blocks that were abandoned by the restore that %s follows; omit one of them", s.path, orderers[0].path)
 		}
 	}
