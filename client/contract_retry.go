@@ -317,11 +317,11 @@ func (r *resolver) findEarlierReceipt(body *wire.Transaction, snapshot *contract
 	return r.findRecordedReceipt(body, snapshot, use, snapshot.listEarlierPositions(body))
 }
 
-// findRecordedReceipt tries the versions that were installed at each of the ascending positions, the latest first.
+// findRecordedReceipt tries the versions that were installed at each of the ascending positions.
 func (r *resolver) findRecordedReceipt(body *wire.Transaction, snapshot *contractSnapshot, use keyUse, positions []uint64) (*Receipt, error) {
 	c := r.call
 	var unresolved error
-	for _, position := range slices.Backward(positions) {
+	for _, position := range use.orderPositions(positions) {
 		if !use.mayHaveOutcome(use.recordShards, position) {
 			continue
 		}

@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/contract"
@@ -95,6 +97,19 @@ func (u *keyUse) mayHaveOutcome(shards, maxPosition uint64) bool {
 		}
 	}
 	return false
+}
+
+// orderPositions takes the ascending last positions of contract versions, and returns them latest first.
+// If all outcomes have one disclosed position, the versions that were installed there come before all others.
+func (u *keyUse) orderPositions(positions []uint64) []uint64 {
+	ordered, outcomePositions := slices.Clone(positions), slices.Compact(slices.Sorted(maps.Values(u.outcomePositions)))
+	if len(outcomePositions) == 1 && outcomePositions[0] != undisclosedPosition {
+		if index, _ := slices.BinarySearch(positions, outcomePositions[0]); index < len(positions) {
+			ordered = append(slices.Delete(ordered, index, index+1), positions[index])
+		}
+	}
+	slices.Reverse(ordered)
+	return ordered
 }
 
 // searchShards returns the records that shards have under the idempotency key.

@@ -210,3 +210,23 @@ func TestCallFindsOutcomeOfFormat1OnAnyShard(t *testing.T) {
 		l.requirePaymentCount(2)
 	})
 }
+
+func TestRetryOfCallTakesNoPositionsForLaterUpgrades(t *testing.T) {
+	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
+		l.installPayer(0)
+		c, call := l.openClient(), newPaymentCall(findKeyOnShard("key", 0), "")
+		first := l.requireApplied(c, call)
+		var positionCounts []uint64
+		for round, upgradeCount := range []int{2, 8} {
+			for upgrade := range upgradeCount {
+				l.installSource(fmt.Sprintf("def pay_keys(a): return [write(%q)]\ndef pay(ctx, a): return [%d, %d]\n", findKeyOnShard("account", 0), round, upgrade))
+			}
+			before := require.Value(c.GetPosition(t.Context(), "a"))
+			l.requireOnlyExecution(l.openClient(), call, first)
+			positionCounts = append(positionCounts, require.Value(c.GetPosition(t.Context(), "a"))-before)
+		}
+		if positionCounts[1] >= positionCounts[0]+8 {
+			t.Errorf("the retries after 2 and 10 upgrades took %v positions", positionCounts)
+		}
+	})
+}
