@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/kv"
@@ -17,25 +16,18 @@ import (
 
 // outcomeCapture is the state of World.CaptureOutcomes.
 type outcomeCapture struct {
-	// minAge is the log time for which a request must have been pending before its outcomes are read.
-	minAge time.Duration
-	// requests includes all those that lack a receipt, oldest first.
-	requests []trackedRequest
+	// requests includes all those that lack a receipt.
+	requests []*request
 	// outcomeByDigest has the outcomes of their transactions.
 	outcomeByDigest map[string]*wire.Outcome
 }
 
-type trackedRequest struct {
-	*request
-	// logTimeNs is that of its collection's last block when it was created. A leader's clock can make the log time outrun the virtual time.
-	logTimeNs int64
-}
-
-// CaptureOutcomes lets a later transaction complete with history_pruned, if its outcome has left the retention, which is
-// at least minRetention. Finish checks that outcome like a receipt.
-func (w *World) CaptureOutcomes(minRetention time.Duration) {
-	w.capture = &outcomeCapture{minAge: minRetention / 2, outcomeByDigest: map[string]*wire.Outcome{}}
+// CaptureOutcomes lets a later transaction complete with history_pruned, if its outcome has left the retention.
+// Finish checks that outcome like a receipt.
+func (w *World) CaptureOutcomes() {
+	w.capture = &outcomeCapture{outcomeByDigest: map[string]*wire.Outcome{}}
 	// No base is installed before an executor that has stored its blocks has signed a later checkpoint.
+	// A request's age is no guide, since a leader's clock can move its outcome out of the retention at once.
 	w.SendObservers = append(w.SendObservers, func(from, _ ledger.NodeID, message *wire.Message) {
 		if from.Role() == ledger.RoleExecutor && message.GetRelease() != nil && len(message.GetRelease().Body) == 0 {
 			w.GetNode(from).capturePendingOutcomes(ledger.CollectionID(message.Collection))
@@ -45,16 +37,16 @@ func (w *World) CaptureOutcomes(minRetention time.Duration) {
 
 func (w *World) trackRequest(r *request) {
 	if w.capture != nil {
-		w.capture.requests = append(w.capture.requests, trackedRequest{r, w.monitor.findChain(r.collection.ID).getTip().GetLogTimeNs()})
+		w.capture.requests = append(w.capture.requests, r)
 	}
 }
 
 // capturePendingOutcomes reads the disk of an executor if it may have an outcome in collection id that is still missing.
 func (n *Node) capturePendingOutcomes(id ledger.CollectionID) {
-	capture, isMissing, logTimeNs := n.world.capture, map[string]bool{}, n.world.monitor.findChain(id).getTip().GetLogTimeNs()
-	capture.requests = slices.DeleteFunc(capture.requests, trackedRequest.isComplete)
+	capture, isMissing := n.world.capture, map[string]bool{}
+	capture.requests = slices.DeleteFunc(capture.requests, (*request).isComplete)
 	for _, r := range capture.requests {
-		if r.collection.ID != id || r.draft.Cluster.Shard != n.ID.Cluster().Shard || time.Duration(logTimeNs-r.logTimeNs) < capture.minAge {
+		if r.collection.ID != id || r.draft.Cluster.Shard != n.ID.Cluster().Shard {
 			continue
 		}
 		for _, t := range r.transactions {

@@ -47,7 +47,7 @@ func TestBasesRaceWithOutagesAndStateTransfers(t *testing.T) {
 
 func raceBases(s *scenario) {
 	private, shared := s.FindCollection("a"), s.FindCollection("a+b")
-	s.CaptureOutcomes(4 * time.Second)
+	s.CaptureOutcomes()
 	s.startNodes()
 	s.retainVersions(4*time.Second, 1, 2)
 	outdated := s.GetNode(ledger.ClusterID{Company: 2}.Executor(1))
@@ -163,7 +163,7 @@ func TestOutcomeThatLeftTheRetentionIsCheckedInTheHistory(t *testing.T) {
 	t.Parallel()
 	runSeed(t, 0, newTopology(1, "a"), func(s *scenario) {
 		collection := s.FindCollection("a")
-		s.CaptureOutcomes(4 * time.Second)
+		s.CaptureOutcomes()
 		s.startNodes()
 		s.retainVersions(4*time.Second, 1)
 		s.isDropped = func(to ledger.NodeID, _ *wire.Message) bool { return to.Role() == ledger.RoleClient }
