@@ -27,4 +27,61 @@ Not reviewed: new test files, the recorded fixtures and golden logs, and most of
 - A voter refuses a slowdown above 32 before format 4, and `TestInvalidMessagesAreRefused` has its earlier bound again.
 - `cordon import` refuses a last row of two cells whose key alone has a space.
 - The lagging executor's delay stays an open bug.
-- Later changes have had no such review: the retention test expects an orderer to continue at a recent block instead of discarding its store, and the log monitor exempts faulty nodes from its check for inconsistent stores.
+
+## The later changes
+
+Another model compared the tests that were modified or deleted after 98c05a55, through 085d4d0f, and three earlier changes. It wrote only those under [its own changes](#the-race-of-bases).
+
+| Change | Verdict and reason |
+|---|---|
+| `TestOperationsRetention` expects an orderer to continue at an anchor | Stricter, for the new behavior: only that orderer may do so, and none may discard its store |
+| The log monitor exempts a faulty node from its check for inconsistent stores | Justified: such a node forges its records. v0.3.0 had no such check. A changed chunk is a violation at every node |
+| `TestRandomMembershipSequences` removes the send observers | Slightly weaker, justified. The only observer recorded one chain per collection, and checked that each vector resolves. The monitor and the wire check are no observers, and still run |
+| The same test runs 32 seeds, with transfers from seed 17 on | Stricter. The first 16 get no channels |
+| `TestRejectedCallIsFinalOnlyIfNoEncodingExecutes` skipped the sequences with false keys in format 4 | **Weaker without need.** They run again, and a false encoding must be provisional and change no other's result |
+| `TestAppliedTransactionHasNoProofOfRefusal`, and the executors' model | As strict: a provisional refusal must have no proof at all, and is not stored |
+| `TestClosedSourceSendsNoMessageThatNeedsAnotherSigner` is deleted | Justified: its case now applies. `TestClosedSourceReturnsGoodsThroughAnotherSigner` requires the refusal where it remains |
+| Expected failures that now must pass: departures, false bindings, identity files, additions, idle erasure, rebuilt executors, forged blocks, snapshots' space, free steps, the filters' pool, long lags, isolation, a removed member's blocks | Stricter. Several have more variants. The idle erasure has a larger topology and stopped orderers, with the same 5 minutes |
+| The expected failure of a restored shard now requires the stall | No longer marks a bug. [The argument](argument-reviews.md) covers less than the test's case, a read |
+| `TestLaggingExecutorIsNotReady` costs 6 ms per event instead of 3, and checks each second | Changed workload. Stricter in time, since readiness must end within 11 s of each missed checkpoint. It no longer requires that in the 17th second, or at 3 ms |
+| `TestOutageOfAnyClustersMatchesModel` | Stricter for freshness: no stale read is permitted. Weaker for availability, as a recorded cost: reads must wait where a company cannot tell an outage from a partition |
+| The unit tests of the work throttle | Rewritten with the controller. They keep the stall timeout, the sharing between collections, growth only on a release, and the limit of 32 before format 4 |
+| `TestAnnouncementsRecheckBacklogOfReadsAtBoundedRate` counts passes | As strict with 1,000 batches, and stricter with 4 |
+| The simulator's quiescence ignores periodic timers | Weaker, justified. Only the probes of a retention have one, and `TestOnlyRetentionOfVersionsCausesProbes` bounds them |
+| `harness.HideCopy` writes an identity file; a plan for two members no longer pauses; the retry of staged values; the submissions' cache | As strict or stricter, for the new behavior |
+| The check of lots in `TestRandomMembershipSequences` reads both ends in both orders | As strict: each doubled or lost lot fails one order. It permits only a transfer that advances between two reads |
+| The same test gives up a change after 100,000 draws | Justified: it looped for ever once every shared collection was closed |
+| `TestCopyWrittenBackAfterKillIsDetected` has more tools and ages | Stricter. The undetected copy from the last second is now an expected failure |
+| Fixtures, shared helpers and added assertions | As strict |
+
+## Ports of reproducers
+
+A port is a copy of a reproducer on real processes whose trigger or last step the fix has made impossible. These verdicts come from comparing the scripts.
+
+| Reproducer | The port's difference | Verdict |
+|---|---|---|
+| The audit accuses orderers after a clock correction | It writes six times as many early blocks in the same time and ends later, so that the retention still deletes some. A variant audits format 3 | The same verdict |
+| The audit rejects a pruned log with a long vector | It writes 220 early blocks instead of 40, and waits 12 s for the horizon to stop | The same verdict. It fails on v0.3.0, and **has not run on the new code** |
+| A restore readmits a revoked client | If the plan asks for it, the operator repeats the revocation and resumes the clients. The revoked profile must read nothing before or after that | As strict, with the documented step |
+| A restore undoes a purge | The operator repeats the purges that the plan lists, and those that only the lost shard knew. An earlier profile must read nothing meanwhile | Weaker, justified: no node knows the latter. A surviving purge that the plan omits still fails it |
+| A lagging executor after a peer's crash | The executor must be reported as not ready before the crash, and a write must get its receipt within 600 s instead of 15 s | Much weaker in time, as was decided. A first limit of 240 s was raised after a failed run, so it shows that receipts resume, and no bound |
+| A restored shard stops the healthy ones | If the intact shard is silent, its later write must be exported, and both shards must work after the company's restore | Weaker, as was decided. The trigger is the same |
+
+## The race of bases
+
+`TestBasesRaceWithOutagesAndStateTransfers` has its retention of 4 s and its 15 s of faults again. A retry may then get `history_pruned`, so the simulator reads the outcomes of pending transactions from
+the executors' disks. It requires that such an outcome exists and has left the retention, and checks it in the history like a receipt.
+Seeds 0, 5, 8 and 10 pass, with 22 such outcomes. Earlier versions of that reading ran about 19 seeds and showed no bug of the system, but missed some outcomes: they read periodically, or only those of old requests.
+Seed 1 ends without both a refused and an answered query, which the test requires of its own seed.
+
+The reviewer's other changes have had no second reader. `TestOldCopyNamesItsRecoveryAndRefusesOtherSteps` now expects an open step where it expected none.
+`TestShareOfAnotherKeyOrDamagedShareConfirmsNothing` expects that the other copy's states are refused, and repeats its earlier check without revision tags.
+
+## Mutations
+
+The 71 mutations that were added or changed between v0.3.0 and 085d4d0f were run, most against only the tests of their subject. A test catches each. Two needed a new one:
+
+| Mutation | Why it survived those tests | New test |
+|---|---|---|
+| Executors check the versions first | The confirmation of a refusal's keys hides it from the SDK | `TestCallOfUninstalledVersionGetsNoRefusalThatItsKeysCause` |
+| An old client is not executed | No unit test had one. The slow tests that expect `client_too_old` were not run | `TestSubmissionForFormat2IsNotAdmittedFromFormat3` |
