@@ -241,3 +241,19 @@ func TestShardThatStopsReceivingDependencyGetsNoLateRead(t *testing.T) {
 	l.runFor(2 * lagWriteInterval)
 	l.requireOnlyReadWaits(l.submitShardRead(1, l.reader, l.dependency, l.lagging.Shard), l.reader, l.lagging.Shard)
 }
+
+func TestKnownBugLongLagStarvesReads(t *testing.T) {
+	for format, delay := range map[ledger.Format]time.Duration{ledger.Format3: 7 * time.Second, ledger.Format4: 60 * time.Second} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
+			t.Parallel()
+			l := newLaggingShardLoad(t, format, delay)
+			read := l.submitShardRead(1, l.reader, l.dependency, l.lagging.Shard)
+			l.runFor(30*time.Second + 3*delay)
+			var violation error
+			if read.Receipt == nil {
+				violation = fmt.Errorf("a read has no receipt after three times the lag of %v", delay)
+			}
+			require.ExpectFailure(t, violation, "has no receipt")
+		})
+	}
+}
