@@ -161,6 +161,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [The process tests on 2 cores](test-suite.md)
 - [Review of changed tests](test-changes.md)
 - [Review of the tests that changed after v0.3.0](test-changes-format-4.md)
+- [Reviews of arguments about safety, and about bugs without a fix](argument-reviews.md)
 - [The executions that the second data path must survive](data-path-executions.md)
 - [Review of configuration changes](change-review.md)
 - [Review of the keys, the firewall and the SDK](key-review.md)
