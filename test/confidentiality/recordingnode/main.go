@@ -13,9 +13,11 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"pinegate.example/cordon/internal/daemon"
+	"pinegate.example/cordon/internal/executor"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -40,6 +42,14 @@ func (r *recorder) Send(message *wire.Message, to ...ledger.NodeID) {
 func (r *recorder) HandleMessage(from ledger.NodeID, message *wire.Message) {
 	r.recordMessage(message)
 	r.Machine.HandleMessage(from, message)
+}
+
+// GetStore passes an executor's records to the daemon, which needs them for a backup.
+func (r *recorder) GetStore() *records.Store {
+	if wrapped, isExecutor := r.Machine.(*executor.Executor); isExecutor {
+		return wrapped.GetStore()
+	}
+	return nil
 }
 
 func main() {
