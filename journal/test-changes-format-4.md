@@ -85,3 +85,8 @@ The 71 mutations that were added or changed between v0.3.0 and 085d4d0f were run
 |---|---|---|
 | Executors check the versions first | The confirmation of a refusal's keys hides it from the SDK | `TestCallOfUninstalledVersionGetsNoRefusalThatItsKeysCause` |
 | An old client is not executed | No unit test had one. The slow tests that expect `client_too_old` were not run | `TestSubmissionForFormat2IsNotAdmittedFromFormat3` |
+
+## The simulator's check of closed vectors
+
+Seed 3094 of `TestRandomMembershipSequences` failed at 68cee9de, because a vector was lower than that of a block which it names. One of the collection's members lacked that block, which format 4 and the audit exempt.
+The monitor now has the same exemption. This weakens it, and has had no second reader.

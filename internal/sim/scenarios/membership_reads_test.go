@@ -256,6 +256,23 @@ func TestRemovedMemberClosesCollectionsThatReadEachOther(t *testing.T) {
 	s.readIncrementCount(2, west)
 }
 
+func TestKnownBugRemovedMemberCannotCloseCollectionInCycleWithItsOwn(t *testing.T) {
+	s := startSingleNodeTiers(t, ledger.Format4, "b+a+c", "b+a+d+e")
+	east, west := s.FindCollection("b+a+c"), s.FindCollection("b+a+d+e")
+	s.joinCollection(west, 3)
+	s.joinCollection(east, 4)
+	s.joinCollection(east, 5)
+	s.approveDependencies(1, 2, 3, 4, 5)
+	s.removeAllBut(east, 1, 3, 4, 5)
+	s.closeAlone(2, east)
+	s.runFor(time.Minute)
+	var violation error
+	if status := s.getStatus(ledger.ClusterID{Company: 2}.Orderer(0), east); !status.IsClosed && !strings.Contains(status.WaitingFor, west.Name) {
+		violation = fmt.Errorf("the accepted closure is pending, and the status %q does not name the cause", status.WaitingFor)
+	}
+	require.ExpectFailure(t, violation, "does not name the cause")
+}
+
 // Each of d's two join blocks names a block of the other collection.
 func TestMemberJoinsCollectionsThatReadEachOther(t *testing.T) {
 	s := startSingleNodeTiers(t, ledger.Format3, "a+b", "a+b+c", "d", "e")
