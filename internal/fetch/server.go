@@ -32,9 +32,12 @@ func (f *Fetcher) ServeQuery(from ledger.NodeID, query *wire.Message, priority P
 	if f.IsPreviousVersion(from) {
 		query.Fetch = nil
 	}
-	f.server.addQuery(from, &servedQuery{
-		collection: query.Collection, header: query.Fetch, byteCount: query.SizeVT() + queryOverheadBytes, priority: priority, build: build,
-	})
+	served := &servedQuery{collection: query.Collection, byteCount: query.SizeVT() + queryOverheadBytes, priority: priority, build: build}
+	if query.Fetch != nil {
+		// The received header may refer to its frame, which the sender can pad to any size.
+		served.header = &wire.FetchHeader{RequestId: query.Fetch.RequestId, ChunkCount: query.Fetch.ChunkCount}
+	}
+	f.server.addQuery(from, served)
 }
 
 type servedQuery struct {
