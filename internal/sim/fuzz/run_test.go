@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
-	"runtime/metrics"
 	"slices"
 	"testing"
 	"time"
@@ -23,7 +22,6 @@ import (
 )
 
 // A handler may allocate baseAllocationBytes, and allocationFactor times the size of its message.
-// The base has room for the runtime's delay in counting small objects.
 const (
 	baseAllocationBytes = 2 << 20
 	allocationFactor    = 8
@@ -243,8 +241,10 @@ func (r *run) deliverMessage(sender ledger.NodeID, encoded []byte) {
 	}
 }
 
+// countAllocatedBytes flushes every processor's cache. Package metrics counts small objects only when a cache
+// is flushed, so a garbage collection during a handler would charge it with megabytes of earlier allocations.
 func countAllocatedBytes() uint64 {
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
-	metrics.Read(samples)
-	return samples[0].Value.Uint64()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return statistics.TotalAlloc
 }
