@@ -61,7 +61,7 @@ A port is a copy of a reproducer on real processes whose trigger or last step th
 | Reproducer | The port's difference | Verdict |
 |---|---|---|
 | The audit accuses orderers after a clock correction | It writes six times as many early blocks in the same time and ends later, so that the retention still deletes some. A variant audits format 3 | The same verdict |
-| The audit rejects a pruned log with a long vector | It writes 220 early blocks instead of 40, and waits 12 s for the horizon to stop | The same verdict. It fails on v0.3.0, and **has not run on the new code** |
+| The audit rejects a pruned log with a long vector | It writes 220 early blocks instead of 40, and waits 12 s for the horizon to stop | The same verdict. It fails on v0.3.0, and passed once on the new code. Two runs on busy cores were too slow for a verdict |
 | A restore readmits a revoked client | If the plan asks for it, the operator repeats the revocation and resumes the clients. The revoked profile must read nothing before or after that | As strict, with the documented step |
 | A restore undoes a purge | The operator repeats the purges that the plan lists, and those that only the lost shard knew. An earlier profile must read nothing meanwhile | Weaker, justified: no node knows the latter. A surviving purge that the plan omits still fails it |
 | A lagging executor after a peer's crash | The executor must be reported as not ready before the crash, and a write must get its receipt within 600 s instead of 15 s | Much weaker in time, as was decided. A first limit of 240 s was raised after a failed run, so it shows that receipts resume, and no bound |
