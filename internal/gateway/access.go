@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -34,11 +35,11 @@ var getTokenPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustC
 // tokenDigest has a fixed length, so that a comparison does not show the token's.
 type tokenDigest [sha256.Size]byte
 
-func loadOrCreateToken(path string, watch func(string) string) (tokenDigest, error) {
-	if err := createToken(path); err != nil {
+func loadOrCreateToken(path string, watch watchFunc) (tokenDigest, error) {
+	if err := cmp.Or(createToken(path), watch(path)); err != nil {
 		return tokenDigest{}, err
 	}
-	file, err := os.Open(watch(path))
+	file, err := os.Open(path)
 	if err != nil {
 		return tokenDigest{}, err
 	}
@@ -124,7 +125,7 @@ func (g *gateway) watchAccess(ctx context.Context, from *caller, authorization s
 		if current, denial = g.authenticateToken(ctx, authorization); denial != nil {
 			return denial
 		}
-		if !reflect.DeepEqual(current.user, from.user) {
+		if !reflect.DeepEqual(current.user, from.user) || !current.hasRightsOf(from.openedProfile) {
 			return newProblem(codeUnavailable, "the caller's rights have changed during the request; repeat it")
 		}
 	}

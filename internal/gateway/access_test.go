@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log"
 	"net/http"
@@ -9,12 +10,16 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/submission/submissiontest"
+	"pinegate.example/cordon/internal/transport/transporttest"
 )
 
 func TestRequestInProgressEndsOnlyWithItsToken(t *testing.T) {
@@ -31,7 +36,7 @@ func TestRequestInProgressEndsOnlyWithItsToken(t *testing.T) {
 			} else {
 				// A new profile has this effect on every caller.
 				previous := g.identities.Load()
-				g.identities.Store(&identitySet{openedProfile: previous.openedProfile})
+				g.identities.Store(&identitySet{openedProfile: previous.openedProfile, usersFile: previous.usersFile})
 				from.revoke()
 			}
 			require.NoError(t, g.reloaders[0].reload())
@@ -61,7 +66,7 @@ func TestRequestInProgressEndsOnlyWithItsToken(t *testing.T) {
 func TestFailedReloadIsRepeatedAndLoggedOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tokenPath := filepath.Join(t.TempDir(), "absent", "token")
-		r := &reloader{subject: "tokens", load: func(watch func(string) string) error {
+		r := &reloader{subject: "tokens", load: func(watch watchFunc) error {
 			_, err := loadOrCreateToken(tokenPath, watch)
 			return err
 		}}
@@ -79,4 +84,92 @@ func TestFailedReloadIsRepeatedAndLoggedOnce(t *testing.T) {
 			t.Errorf("the log is %q, expected one failure and one reload", lines)
 		}
 	})
+}
+
+// reloadFixture is a gateway with the users ana and ben, whose files are in directory.
+type reloadFixture struct {
+	*gateway
+	*testing.T
+	consortium *transporttest.Consortium
+	directory  string
+}
+
+func newReloadFixture(t *testing.T) *reloadFixture {
+	f := &reloadFixture{T: t, consortium: transporttest.NewConsortium(t), directory: t.TempDir()}
+	f.saveProfile("*:lot/")
+	f.writeFile("users.yaml", "users: {ana: {roles: []}, ben: {roles: []}}")
+	f.gateway = require.Value(openGateway(t.Context(), Options{
+		ProfilePath: f.getPath("profile.json"), TokenPath: f.getPath("gateway.token"), UsersPath: f.getPath("users.yaml"), Timeout: time.Minute,
+	}))
+	t.Cleanup(f.closeClient)
+	return f
+}
+
+func (f *reloadFixture) getPath(name string) string { return filepath.Join(f.directory, name) }
+
+func (f *reloadFixture) writeFile(name, content string) {
+	require.NoError(f.T, os.WriteFile(f.getPath(name), []byte(content), 0o600))
+}
+
+// saveProfile issues a profile with a new key.
+func (f *reloadFixture) saveProfile(readable string) {
+	spec := provision.ClientSpec{Name: "portal", ServesUsers: true, Readable: []string{readable}}
+	require.NoError(f.T, config.SaveClientProfile(f.getPath("profile.json"), f.consortium.BuildProfileOfClient(f.T, transporttest.Maker.Company, spec)))
+}
+
+func (f *reloadFixture) readAuthorization(name string) string {
+	return "Bearer " + string(require.Value(os.ReadFile(f.getPath(name+".token"))))
+}
+
+func TestRequestInProgressEndsUnderNarrowerProfile(t *testing.T) {
+	for readable, expectsEnd := range map[string]bool{"*:lot/": false, "*:lot/7": true} {
+		f := newReloadFixture(t)
+		authorization := f.readAuthorization("gateway")
+		from, _ := f.authenticateToken(t.Context(), authorization)
+		f.saveProfile(readable)
+		require.NoError(t, f.reloaders[0].reload())
+		// The first wait ends with the replaced caller, and the second with the request.
+		ctx := &countingContext{Context: t.Context(), maxWaitCount: 1}
+		if denial := f.watchAccess(ctx, from, authorization); (denial != nil) != expectsEnd {
+			t.Errorf("under a profile for %q, the request has the problem %v", readable, denial)
+		}
+	}
+}
+
+// countingContext is done from the first call of Done after maxWaitCount others.
+type countingContext struct {
+	context.Context
+	maxWaitCount int
+}
+
+func (c *countingContext) Done() <-chan struct{} {
+	done := make(chan struct{})
+	if c.maxWaitCount--; c.maxWaitCount < 0 {
+		close(done)
+	}
+	return done
+}
+
+func TestInvalidFileDelaysNoWithdrawal(t *testing.T) {
+	for _, name := range []string{"gateway.token", "ben.token", "profile.json", "users.yaml"} {
+		for _, isPipe := range []bool{false, true} {
+			f := newReloadFixture(t)
+			withdrawn, kept := f.readAuthorization("ana"), []string{f.readAuthorization("ben"), f.readAuthorization("gateway")}
+			if f.writeFile(name, "{"); isPipe {
+				require.NoError(t, errors.Join(os.Remove(f.getPath(name)), syscall.Mkfifo(f.getPath(name), 0o600)))
+			}
+			require.NoError(t, os.Remove(f.getPath("ana.token")))
+			if err := f.reloaders[0].reload(); err == nil || !strings.Contains(err.Error(), name) {
+				t.Errorf("with an invalid %s, the reload has the error %v", name, err)
+			}
+			if _, denial := f.authenticateToken(t.Context(), withdrawn); denial == nil {
+				t.Errorf("with an invalid %s, a deleted token is accepted", name)
+			}
+			for _, authorization := range kept {
+				if _, denial := f.authenticateToken(t.Context(), authorization); denial != nil {
+					t.Errorf("with an invalid %s, an earlier token has the problem %v", name, denial)
+				}
+			}
+		}
+	}
 }

@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -20,6 +23,8 @@ type openedProfile struct {
 	content   *wire.ClientProfile
 	ledger    *client.Client
 	directory *ledger.Directory
+	// rights has the encoded credentials, without the key and the validity period that a renewal changes.
+	rights    []string
 	readiness readiness
 }
 
@@ -43,53 +48,84 @@ type identitySet struct {
 	callers map[tokenDigest]*caller
 	// oidc is nil unless the gateway accepts JWTs.
 	oidc *oidcVerifier
+	// usersFile and digestsByUser have the last valid content of the users file and of each token file.
+	usersFile     *usersFile
+	digestsByUser map[string]tokenDigest
 }
 
-// loadIdentities implements reloader.load.
-func (g *gateway) loadIdentities(options *Options, watch func(string) string) error {
-	file, users, err := loadUsers(options, watch)
-	if err != nil {
-		return err
-	}
-	previous, next := g.identities.Load(), &identitySet{callers: map[tokenDigest]*caller{}}
-	if previous == nil {
-		previous = &identitySet{}
-	}
-	if next.openedProfile, err = previous.reopenProfile(watch(options.ProfilePath)); err != nil {
-		return err
-	}
-	if err := g.addCallers(next, previous, file, users); err != nil {
+// loadIdentities implements reloader.load. An invalid file must not delay a withdrawal that another file makes.
+func (g *gateway) loadIdentities(options *Options, watch watchFunc) error {
+	previous := cmp.Or(g.identities.Load(), &identitySet{usersFile: &usersFile{}})
+	next := &identitySet{callers: map[tokenDigest]*caller{}, digestsByUser: map[string]tokenDigest{}}
+	fileErr := errors.Join(next.loadUsers(options, previous, watch), next.loadProfile(options.ProfilePath, previous, watch))
+	if fileErr != nil && previous.openedProfile == nil {
 		retireIdentities(next, previous, 0)
-		return fmt.Errorf("--users %s: %w", options.UsersPath, err)
+		return fileErr
+	}
+	if err := g.addCallers(next, previous); err != nil {
+		retireIdentities(next, previous, 0)
+		return errors.Join(fileErr, fmt.Errorf("--users %s: %w", options.UsersPath, err))
 	}
 	g.identities.Store(next)
 	// By then, every request that has the previous client has ended its wait for the ledger.
 	retireIdentities(previous, next, requestTimeout+2*g.timeout)
-	return nil
+	return fileErr
 }
 
-// loadUsers returns the user of each token. That of the profile's own client has no name.
-func loadUsers(options *Options, watch func(string) string) (*usersFile, map[tokenDigest]client.User, error) {
-	digest, err := loadOrCreateToken(options.TokenPath, watch)
-	if err != nil {
-		return nil, nil, fmt.Errorf("--token-file: %w", err)
-	}
-	file, users := &usersFile{}, map[tokenDigest]client.User{digest: {}}
-	if options.UsersPath != "" {
-		if file, err = loadUsersFile(watch(options.UsersPath)); err != nil {
-			return nil, nil, fmt.Errorf("--users %s: %w", options.UsersPath, err)
+// loadUsers sets s.usersFile and s.digestsByUser. It takes the content of an invalid file from previous.
+func (s *identitySet) loadUsers(options *Options, previous *identitySet, watch watchFunc) (err error) {
+	loadToken := func(name, path, subject string) {
+		digest, tokenErr := loadOrCreateToken(path, watch)
+		isKnown := tokenErr == nil
+		if !isKnown {
+			err = errors.Join(err, fmt.Errorf("%s: %w", subject, tokenErr))
+			digest, isKnown = previous.digestsByUser[name]
+		}
+		if isKnown {
+			s.digestsByUser[name] = digest
 		}
 	}
-	for _, user := range file.users {
-		if digest, err = loadOrCreateToken(user.tokenPath, watch); err != nil {
-			return nil, nil, fmt.Errorf("token of user %q: %w", user.name, err)
+	loadToken("", options.TokenPath, "--token-file")
+	if s.usersFile = previous.usersFile; options.UsersPath != "" {
+		if file, fileErr := loadUsersFile(options.UsersPath, watch); fileErr == nil {
+			s.usersFile = file
+		} else {
+			err = errors.Join(err, fmt.Errorf("--users %s: %w", options.UsersPath, fileErr))
+		}
+	}
+	for _, user := range s.usersFile.users {
+		loadToken(user.name, user.tokenPath, fmt.Sprintf("token of user %q", user.name))
+	}
+	return err
+}
+
+// loadProfile sets s.openedProfile, to that of previous if the file is invalid.
+func (s *identitySet) loadProfile(path string, previous *identitySet, watch watchFunc) error {
+	s.openedProfile = previous.openedProfile
+	if err := watch(path); err != nil {
+		return err
+	}
+	profile, err := previous.reopenProfile(path)
+	if err == nil {
+		s.openedProfile = profile
+	}
+	return err
+}
+
+// listUsers returns the user of each token. That of the profile's own client has no name.
+func (s *identitySet) listUsers() (map[tokenDigest]client.User, error) {
+	users := map[tokenDigest]client.User{s.digestsByUser[""]: {}}
+	for _, user := range s.usersFile.users {
+		digest, hasToken := s.digestsByUser[user.name]
+		if !hasToken {
+			continue
 		}
 		if _, isTaken := users[digest]; isTaken {
-			return nil, nil, fmt.Errorf("the token of user %q, in %s, is also another user's or the gateway's", user.name, user.tokenPath)
+			return nil, fmt.Errorf("the token of user %q, in %s, is also another user's or the gateway's", user.name, user.tokenPath)
 		}
-		users[digest] = file.buildUser(user.name, user.roles)
+		users[digest] = s.usersFile.buildUser(user.name, user.roles)
 	}
-	return file, users, nil
+	return users, nil
 }
 
 // reopenProfile returns p, which may be nil, if the file at path is unchanged.
@@ -101,6 +137,14 @@ func (p *openedProfile) reopenProfile(path string) (next *openedProfile, err err
 	if next.directory, err = ledger.NewDirectory(next.content.Directory, crypto.NewSuite()); err != nil {
 		return nil, fmt.Errorf("profile %s: %w", path, err)
 	}
+	for _, signed := range next.content.Credentials {
+		var credential wire.Credential
+		if err := credential.UnmarshalVT(signed.GetCredential()); err != nil {
+			return nil, fmt.Errorf("profile %s: %w", path, err)
+		}
+		credential.PublicKey, credential.NotBefore, credential.NotAfter, credential.Format1ClientIds = nil, 0, 0, nil
+		next.rights = append(next.rights, string(wire.Encode(&credential)))
+	}
 	if p == nil {
 		next.ledger, err = client.Open(path)
 	} else {
@@ -109,8 +153,18 @@ func (p *openedProfile) reopenProfile(path string) (next *openedProfile, err err
 	return next, err
 }
 
+// hasRightsOf reports whether p has each credential of earlier, or a renewal of it.
+func (p *openedProfile) hasRightsOf(earlier *openedProfile) bool {
+	return p == earlier || !slices.ContainsFunc(earlier.rights, func(right string) bool { return !slices.Contains(p.rights, right) })
+}
+
 // addCallers reuses the unchanged callers of previous, so that their streams continue.
-func (g *gateway) addCallers(next, previous *identitySet, file *usersFile, users map[tokenDigest]client.User) (err error) {
+func (g *gateway) addCallers(next, previous *identitySet) error {
+	file := next.usersFile
+	users, err := next.listUsers()
+	if err != nil {
+		return err
+	}
 	newCaller := func(user client.User) *caller {
 		c := &caller{openedProfile: next.openedProfile, ledger: next.ledger, user: user}
 		c.revoked, c.revoke = context.WithCancel(g.stopping)

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"iter"
 	"net/http"
@@ -27,9 +29,10 @@ func sendLines[T, J any](e *exchange, subject string, iterate func(context.Conte
 	if err != nil {
 		return err
 	}
-	hasResponded, isComplete := false, false
+	lines, hasResponded, isComplete := &lineWriter{stream: output}, false, false
 	defer func() {
 		if err := output.close(); hasResponded && (err != nil || !isComplete) {
+			_ = output.writer.flushResponse() // The server's buffer may start at any byte, so it must not be dropped.
 			// The missing last chunk tells every HTTP client that the answer is incomplete.
 			panic(http.ErrAbortHandler)
 		}
@@ -39,12 +42,34 @@ func sendLines[T, J any](e *exchange, subject string, iterate func(context.Conte
 			return err
 		}
 		if hasResponded = true; err == nil {
-			err = clientjson.WriteLine(output, convertItem(item))
+			err = clientjson.WriteLine(lines, convertItem(item))
 		}
 		if err != nil {
 			return nil
 		}
 	}
-	isComplete = true
+	isComplete = !lines.isLineOpen || lines.writeItem(func(output *bufio.Writer) { _, _ = output.WriteString(lineEnd) }) == nil
 	return nil
+}
+
+// lineEnd ends every item, since each is a JSON object.
+const lineEnd = "}\n"
+
+// lineWriter sends the end of a line only with the next line, so that a stream which breaks off ends with invalid JSON.
+// A proxy cannot show the missing last chunk to a client that speaks HTTP/1.0.
+type lineWriter struct {
+	*stream
+	isLineOpen bool
+}
+
+// Write takes one whole line.
+func (w *lineWriter) Write(line []byte) (int, error) {
+	length := len(line)
+	return length, w.writeItem(func(output *bufio.Writer) {
+		if w.isLineOpen {
+			_, _ = output.WriteString(lineEnd)
+		}
+		line, w.isLineOpen = bytes.CutSuffix(line, []byte(lineEnd))
+		_, _ = output.Write(line)
+	})
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"log"
 	"maps"
 	"os"
@@ -13,11 +14,14 @@ import (
 // reloadCheckInterval is how often the gateway looks for changes of its files. A change takes effect within a second.
 const reloadCheckInterval = 500 * time.Millisecond
 
+// watchFunc makes a change of the file at path cause a reload. It refuses a named pipe or a device, which could block every later one.
+type watchFunc func(path string) error
+
 // reloader loads some settings again whenever one of their files changes.
 type reloader struct {
 	subject string
-	// load passes each file's path through watch before it reads that file. After an error, the earlier settings stay in effect.
-	load func(watch func(path string) string) error
+	// load reads a file only if watch has accepted its path. The earlier content of an invalid file stays in effect.
+	load func(watch watchFunc) error
 	// files has a nil entry for an absent file.
 	files     map[string]os.FileInfo
 	hasFailed atomic.Bool
@@ -25,9 +29,12 @@ type reloader struct {
 
 func (r *reloader) reload() error {
 	r.files = map[string]os.FileInfo{}
-	err := r.load(func(path string) string {
-		r.files[path], _ = os.Stat(path) // The reader reports the error.
-		return path
+	err := r.load(func(path string) error {
+		info, _ := os.Stat(path) // The reader reports the error.
+		if r.files[path] = info; info != nil && !info.Mode().IsRegular() {
+			return fmt.Errorf("%s is not a regular file", path)
+		}
+		return nil
 	})
 	r.hasFailed.Store(err != nil)
 	return err
@@ -64,7 +71,7 @@ func (g *gateway) watchFiles(ctx context.Context, signals <-chan os.Signal, logg
 			if err := r.reload(); err == nil {
 				logger.Print("reloaded the ", r.subject)
 			} else if isRequested {
-				logger.Printf("keeping the earlier %s: %v", r.subject, err)
+				logger.Printf("keeping the earlier %s where a file is invalid: %v", r.subject, err)
 			}
 		}
 	}

@@ -158,8 +158,12 @@ func openGateway(stopping context.Context, options Options) (*gateway, error) {
 	}
 	g := newGateway(stopping, options.Timeout)
 	if options.CertificatePath != "" {
-		g.reloaders = append(g.reloaders, &reloader{subject: "TLS certificate", load: func(watch func(string) string) error {
-			certificate, err := boundedfile.LoadKeyPair(watch(options.CertificatePath), watch(options.KeyPath))
+		g.reloaders = append(g.reloaders, &reloader{subject: "TLS certificate", load: func(watch watchFunc) error {
+			var certificate tls.Certificate
+			err := errors.Join(watch(options.CertificatePath), watch(options.KeyPath))
+			if err == nil {
+				certificate, err = boundedfile.LoadKeyPair(options.CertificatePath, options.KeyPath)
+			}
 			if err != nil {
 				return fmt.Errorf("load --tls-cert and --tls-key: %w", err)
 			}
@@ -167,7 +171,7 @@ func openGateway(stopping context.Context, options Options) (*gateway, error) {
 			return nil
 		}})
 	}
-	g.reloaders = append(g.reloaders, &reloader{subject: "profile and tokens", load: func(watch func(string) string) error { return g.loadIdentities(&options, watch) }})
+	g.reloaders = append(g.reloaders, &reloader{subject: "profile and tokens", load: func(watch watchFunc) error { return g.loadIdentities(&options, watch) }})
 	for _, r := range g.reloaders {
 		if err := r.reload(); err != nil {
 			return nil, err

@@ -27,7 +27,10 @@ type listedUser struct {
 	roles           []string
 }
 
-func loadUsersFile(path string) (*usersFile, error) {
+func loadUsersFile(path string, watch watchFunc) (*usersFile, error) {
+	if err := watch(path); err != nil {
+		return nil, err
+	}
 	content, err := yamlfile.Read(path)
 	if err != nil {
 		return nil, err
