@@ -33,22 +33,27 @@ INSERT INTO cordon_event_keys SELECT collection, key, position FROM (SELECT coll
 	SELECT collection, key, position FROM cordon_records) AS versions
 	WHERE (collection, position) IN (SELECT collection, position FROM cordon_events) ON CONFLICT DO NOTHING`
 
-// withoutValueStatistics keeps PostgreSQL from sampling values into pg_stats, where no purge would reach them. Restating a column's
-// type deletes the samples that a mirror of v0.3.0 has. That is impossible while a view uses the column, and the next start tries again.
-const withoutValueStatistics = `;
-DO $$ DECLARE table_name TEXT; BEGIN
-	FOREACH table_name IN ARRAY ARRAY['cordon_records', 'cordon_history'] LOOP
-		EXECUTE format('ALTER TABLE %I ALTER value SET STATISTICS 0, ALTER binary_value SET STATISTICS 0', table_name);
-		BEGIN
-			IF EXISTS (SELECT FROM pg_stats WHERE tablename = table_name AND attname IN ('value', 'binary_value')
-				AND schemaname = current_schema()) THEN
-				EXECUTE format('ALTER TABLE %I ALTER value TYPE TEXT, ALTER binary_value TYPE BYTEA', table_name);
-			END IF;
-		EXCEPTION WHEN feature_not_supported THEN
-			RAISE 'the statistics of % hold values that no purge would erase (%); drop the views of its values, start the mirror, and create them again', table_name, SQLERRM;
-		END;
-	END LOOP;
-END $$`
+// withoutValueStatistics keeps PostgreSQL from sampling the values of the table %[1]s into pg_stats, where no purge would reach them. Restating
+// a column's type deletes the samples that a mirror of v0.3.0 has. That is impossible while a view uses the column, and the next start tries again.
+const withoutValueStatistics = `
+DO $$ BEGIN
+	ALTER TABLE IF EXISTS %[1]s ALTER value SET STATISTICS 0, ALTER binary_value SET STATISTICS 0;
+	IF EXISTS (SELECT FROM pg_stats WHERE tablename = '%[1]s' AND attname IN ('value', 'binary_value') AND schemaname = current_schema()) THEN
+		ALTER TABLE %[1]s ALTER value TYPE TEXT, ALTER binary_value TYPE BYTEA;
+	END IF;
+EXCEPTION WHEN feature_not_supported THEN
+	RAISE 'the statistics of %[1]s hold values that no purge would erase (%%); drop the views of its values, start the mirror, and create them again', SQLERRM;
+END $$;`
+
+// listPostgreSQLDefinitions returns the statements of each SQL transaction. A restated type locks out the table's readers, so
+// each table has its own transaction: one that held two such locks could deadlock with a reader of both.
+func listPostgreSQLDefinitions() []string {
+	// This lock, which lasts for one transaction, lets two mirrors start at once.
+	const lock = "SELECT pg_advisory_xact_lock(hashtext('cordon_progress'));"
+	records, history := fmt.Sprintf(withoutValueStatistics, "cordon_records"), fmt.Sprintf(withoutValueStatistics, "cordon_history")
+	// Keys sort as in the ledger.
+	return []string{lock + records, lock + history, lock + strings.ReplaceAll(schema, "TEXT NOT NULL", `TEXT COLLATE "C" NOT NULL`) + ";" + records + history}
+}
 
 // selectFromEachTable fails unless schema has been applied. The tables of v0.3.0 lack cordon_event_keys.
 const selectFromEachTable = "SELECT 1 FROM cordon_progress, cordon_records, cordon_history, cordon_transactions, cordon_events, cordon_event_keys LIMIT 0"
@@ -73,19 +78,17 @@ type statementKey struct {
 // OpenDatabase takes a postgres:// URL or the path of an SQLite file, and creates what is absent.
 func OpenDatabase(ctx context.Context, location string) (d *Database, err error) {
 	d = &Database{statements: map[statementKey]*sql.Stmt{}}
-	var definitions string
+	var definitions []string
 	switch scheme, _, isURL := strings.Cut(location, "://"); {
 	case scheme == "postgres" && isURL, scheme == "postgresql" && isURL:
-		// Keys sort as in the ledger. The lock, which lasts for these statements, lets two mirrors start at once.
-		definitions = "SELECT pg_advisory_xact_lock(hashtext('cordon_progress'));" + strings.ReplaceAll(schema, "TEXT NOT NULL", `TEXT COLLATE "C" NOT NULL`) +
-			withoutValueStatistics
+		definitions = listPostgreSQLDefinitions()
 		err = d.openPostgreSQL(ctx, location)
 	case isURL:
 		err = fmt.Errorf("the scheme %.16q is unknown, expected a postgres:// URL or the path of an SQLite file", scheme)
 	default:
 		// SQLite would convert a JSON number in a column of an unknown type. The purges of v0.3.0 may have left values behind.
-		definitions = strings.NewReplacer("BYTEA", "BLOB", "TIMESTAMPTZ", "TEXT", "JSON", "TEXT").Replace(schema) + ";" +
-			erasureSchema + ";" + requestErasure + " WHERE EXISTS (SELECT 1 FROM cordon_progress)"
+		definitions = []string{strings.NewReplacer("BYTEA", "BLOB", "TIMESTAMPTZ", "TEXT", "JSON", "TEXT").Replace(schema) + ";" +
+			erasureSchema + ";" + requestErasure + " WHERE EXISTS (SELECT 1 FROM cordon_progress)"}
 		err = d.openSQLite(location)
 	}
 	if err != nil {
@@ -95,12 +98,14 @@ func OpenDatabase(ctx context.Context, location string) (d *Database, err error)
 	if _, err := d.connections.ExecContext(ctx, selectFromEachTable); err == nil {
 		return d, nil
 	}
-	err = d.runTransaction(ctx, func(transaction *sql.Tx) error {
-		_, err := transaction.ExecContext(ctx, definitions)
-		return err
-	})
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("create the tables: %w", err), d.Close())
+	for _, statements := range definitions {
+		err = d.runTransaction(ctx, func(transaction *sql.Tx) error {
+			_, err := transaction.ExecContext(ctx, statements)
+			return err
+		})
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("create the tables: %w", err), d.Close())
+		}
 	}
 	return d, nil
 }

@@ -65,6 +65,20 @@ func TestMirrorInUnusualEnvironments(t *testing.T) {
 		require.Value(database.Exec("DROP VIEW sampled"))
 		s.startMirror(t, location, "--until", position).WaitForSuccess()
 		requireNoSamples()
+
+		// The mirror waits for a reader of one table, which then reads the other.
+		require.Value(database.Exec("DROP VIEW unsampled; DROP TABLE cordon_event_keys; INSERT INTO cordon_history SELECT * FROM cordon_records ON CONFLICT DO NOTHING; " +
+			"ALTER TABLE cordon_records ALTER value SET STATISTICS -1; ALTER TABLE cordon_history ALTER value SET STATISTICS -1; ANALYZE"))
+		reader := require.Value(database.Begin())
+		require.Value(reader.Exec("SELECT FROM cordon_history"))
+		mirror := s.startMirror(t, location, "--until", position)
+		harness.WaitUntil(t, func() error {
+			return database.QueryRow("SELECT 1 FROM pg_locks WHERE NOT granted AND relation = 'cordon_history'::regclass").Scan(new(int))
+		})
+		_, err := reader.Exec("SELECT FROM cordon_records")
+		require.NoError(t, errors.Join(err, reader.Commit()))
+		mirror.WaitForSuccess()
+		requireNoSamples()
 	})
 	t.Run("reset in progress", func(t *testing.T) {
 		location, database := startDatabase(t, "sqlite")
