@@ -20,6 +20,7 @@ type csvReader struct {
 	report    *skipReport
 	footer    footerDetector
 	keyShapes keyShapeDetectors
+	widths    widthDetector
 	// titles holds the skipped rows above the first header, and titleCellCounts their numbers of nonempty cells.
 	titles          map[string]bool
 	titleCellCounts []int
@@ -123,7 +124,7 @@ func (r *csvReader) readRow(line int, row []byte) error {
 		if err := cmp.Or(r.checkNoFooter(), r.checkNoTitle(r.titleShapedLine)); err != nil {
 			return err
 		}
-		r.footer, r.keyShapes, r.repeatedTitleLine = newFooterDetector(r.table), keyShapeDetectors{}, 0
+		r.footer, r.keyShapes, r.widths, r.repeatedTitleLine = newFooterDetector(r.table), keyShapeDetectors{}, widthDetector{}, 0
 	case r.titles[string(trimLine(row))]:
 		r.repeatedTitleLine = line
 	case r.parser.hasDittoMarks(row):
@@ -133,7 +134,7 @@ func (r *csvReader) readRow(line int, row []byte) error {
 		return fmt.Errorf("%w. If it is the header, pass --header-line %d, and if it starts another table, put that in its own file",
 			r.newAmbiguityError(lineRange{line, line}, "a header"), line)
 	default:
-		return r.readRecord(line, row, cellCount)
+		return cmp.Or(r.readRecord(line, row, cellCount), r.checkWidth(line))
 	}
 	r.report.addLine(line)
 	return nil
@@ -155,6 +156,23 @@ func (r *csvReader) readRecord(line int, row []byte, cellCount int) error {
 		return r.checkNoTitle(r.keyOnlyTitleLine) // The table has records of that title's shape.
 	}
 	return r.checkNoTitle(r.repeatedTitleLine)
+}
+
+// widthDetector has the cell counts, with empty cells, of a table's narrowest and widest record.
+type widthDetector struct{ minCount, maxCount, widestLine int }
+
+// checkWidth refuses a record with more cells than both the header and another record. An unquoted separator has
+// probably shifted its columns, which checkCells misses if the last one is empty.
+func (r *csvReader) checkWidth(line int) error {
+	w, cellCount := &r.widths, len(r.parser.cells)
+	if w.minCount = min(cmp.Or(w.minCount, cellCount), cellCount); cellCount > w.maxCount {
+		w.maxCount, w.widestLine = cellCount, line
+	}
+	if w.maxCount <= max(w.minCount, len(r.columns)) {
+		return nil
+	}
+	return fmt.Errorf("line %d: %w or have shifted columns, since it has %d cells and another record %d; quote any cell that contains %q or, to import it, pass --record-lines %s%[1]d",
+		w.widestLine, errAmbiguousRow, w.maxCount, w.minCount, r.parser.separator, r.flagPrefix)
 }
 
 func (r *csvReader) visitRecord(line int) (err error) {

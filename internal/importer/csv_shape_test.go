@@ -126,3 +126,25 @@ func TestFooterWithShapeOfRecordsIsRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestRecordWithShiftedColumnsIsRefused(t *testing.T) {
+	for content, line := range map[string]string{
+		"id,site,note\nA,Lyon,\nB,Basel, CH,\n":        "3",
+		"id,site,note\nA,Basel, CH,\nB,Lyon,cold\n":    "2",
+		"id,site,note\nA,Lyon,,\nB,Basel, CH,,\n":      "3",
+		"id,site,note,,\nA,Lyon,,,\nB,Basel, CH,,,\n":  "3",
+		"id,site,note\nA,Lyon,cold,\nB,Basel,cold,\n":  "",
+		"id,site,note,,\nA,Lyon,cold\nB,Basel,cold,\n": "",
+	} {
+		options := Options{}
+		if line != "" {
+			if keys, err := readKeys(t, options, content); err == nil || !strings.HasSuffix(err.Error(), "--record-lines "+line) {
+				t.Errorf("%q gives the keys %q and the error %v, expected a refusal of line %s", content, keys, err, line)
+			}
+			options.RecordLines = []string{line}
+		}
+		if keys, err := readKeys(t, options, content); keys != "A/B" || err != nil {
+			t.Errorf("%q with %+v gives the keys %q and the error %v", content, options, keys, err)
+		}
+	}
+}
