@@ -96,3 +96,8 @@ The monitor now has the same exemption. A model-written review accepted that, wi
 `FuzzVoter` failed once in CI, because a message of 23 bytes seemed to allocate 2.3 MB; 24 repetitions passed. The test read package `metrics`, which counts small objects only when a processor's cache is flushed.
 With a garbage collection forced after some handlers, it charged those with up to 1.4 MB. `runtime.ReadMemStats`, which flushes first, gave at most 79 kB for the same seeds. The test now uses that, with the same limit.
 That a collection caused the failure in CI is an inference. A model-written review of the runtime's source found the replacement at least as strict.
+
+## The scrub's test
+
+A start now verifies the newest 128 MiB of the database, and so would find the damage that `TestScrubFindsDamageThatNothingReads` leaves to the scrub.
+That test's nodes start with a limit of zero, as if the damaged table were an older one of a large database. Its assertions are unchanged.

@@ -169,6 +169,9 @@ func (d *daemon) runWithStore(ctx context.Context) error {
 	if err := backups.store.RewriteExcisedTables(ctx); err != nil && ctx.Err() == nil {
 		return errors.Join(err, backups.store.Close())
 	}
+	if err := backups.store.VerifyFiles(startVerificationBytes); err != nil {
+		return errors.Join(err, backups.store.Close())
+	}
 	err = d.runHost(hostContext, backups.store, map[string]http.Handler{"POST " + backupPath: backups})
 	if damage := context.Cause(hostContext); errors.Is(damage, kv.ErrCorrupt) {
 		err = errors.Join(damage, err)

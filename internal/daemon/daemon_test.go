@@ -47,7 +47,9 @@ const (
 	risingErasure = "rising-erasure"
 	// shortBackupTimeout is no fault.
 	shortBackupTimeout = "short-backup-timeout"
-	// immediateScrub is no fault.
+	// largeDatabase is no fault. The start verifies no block of the database.
+	largeDatabase = "large-database"
+	// immediateScrub is a largeDatabase whose scrub starts at once.
 	immediateScrub = "immediate-scrub"
 	// scrubOnFullDisk is an immediateScrub without room for a second copy of the store.
 	scrubOnFullDisk = "scrub-on-full-disk"
@@ -81,6 +83,9 @@ func TestMain(m *testing.M) {
 		fallthrough
 	case immediateScrub:
 		daemon.ScrubImmediately()
+		fallthrough
+	case largeDatabase:
+		daemon.SkipBlocksAtStart()
 	default:
 		options.NewMachine = newFaultyMachine
 	}

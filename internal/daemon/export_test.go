@@ -34,6 +34,9 @@ func ReportFatalStorageError(config *wire.NodeConfig, cause error) {
 // ScrubImmediately shortens the pauses of every later scrub.
 func ScrubImmediately() { defaultScrubSchedule = scrubSchedule{time.Millisecond, time.Millisecond} }
 
+// SkipBlocksAtStart makes this process leave all blocks of its database to the scrub, like those of older files in a large database.
+func SkipBlocksAtStart() { startVerificationBytes = 0 }
+
 // AssumeMountPoints makes this process treat every data directory as a mount point.
 func AssumeMountPoints() { isMountPoint = func(string) bool { return true } }
 

@@ -14,6 +14,10 @@ import (
 // scrubStepBytes is how much a scrub reads between two pauses.
 const scrubStepBytes = 1 << 20
 
+// startVerificationBytes is how much of its database a node verifies before it starts. Damage there costs the whole store,
+// so it must not first show once the node is ready and an operator has stopped a peer. The limit bounds the time of a start.
+var startVerificationBytes int64 = 128 << 20
+
 // scrubSchedule paces the reading of everything that a node stores. Without it, replicas could
 // accumulate damage in data that nothing else reads.
 type scrubSchedule struct {

@@ -54,12 +54,41 @@ func TestScrubFindsDamageThatNothingReads(t *testing.T) {
 		n.writeColdData(id.Role() == ledger.RoleExecutor)
 		requireNoError(t, damagetest.NewBitFlip(90).Apply(require.Value(filepath.Glob(n.getPath("data/" + pattern)))[0]))
 		isQuarantined := func() bool { return len(require.Value(filepath.Glob(n.getPath("data.corrupt-*")))) > 0 }
-		if n.stopProcess(n.startProcess(noFault)); isQuarantined() {
+		if n.stopProcess(n.startProcess(largeDatabase)); isQuarantined() {
 			t.Fatalf("the damage to %s was found without a scrub", pattern)
 		}
 		process := n.startProcess(immediateScrub)
 		transporttest.WaitUntil(t, "the store is quarantined", isQuarantined)
 		n.stopProcess(process)
+	}
+}
+
+func TestNodeFindsDamagedDatabaseFileBeforeItAnswers(t *testing.T) {
+	for _, c := range []struct {
+		pattern, fault string
+		damage         damagetest.Damage
+	}{
+		{"*.blob", largeDatabase, damagetest.Deletion},
+		{"*.blob", largeDatabase, damagetest.NewTruncation(30)},
+		{"*.blob", noFault, damagetest.NewBitFlip(30)},
+		{"*.sst", noFault, damagetest.NewBitFlip(30)},
+	} {
+		t.Run(c.pattern[2:]+"_"+c.damage.Name, func(t *testing.T) {
+			n := provisionNode(t, maker.Orderer(0))
+			store := require.Value(pebblekv.Open(n.getPath("data"), pebblekv.LogOptions()))
+			// The small values fill several blocks of a table, and the large ones go to a blob file.
+			var entries kv.Batch
+			for version := range uint64(512) {
+				entries.Set([]byte{0xf0}, version, make([]byte, 400+version%2*400))
+			}
+			requireNoError(t, errors.Join(store.Apply(&entries), store.Close()))
+			// A start moves the write-ahead log into tables.
+			requireNoError(t, require.Value(pebblekv.Open(n.getPath("data"), pebblekv.LogOptions())).Close())
+			requireNoError(t, c.damage.Apply(require.Value(filepath.Glob(n.getPath("data/" + c.pattern)))[0]))
+			process := n.startProcess(c.fault)
+			n.expectQuarantineCount(1)
+			n.stopProcess(process)
+		})
 	}
 }
 

@@ -89,6 +89,25 @@ func TestCheckBackupFindsChangedByteInTableOrBlobFile(t *testing.T) {
 	}
 }
 
+// Pebble keeps the values of a key's older versions in separate blocks of the table.
+func TestCheckBackupFindsChangedByteInOlderVersion(t *testing.T) {
+	store, path := openTestStore(t, t.TempDir(), LogOptions()), filepath.Join(t.TempDir(), "backup")
+	olderValue := bytes.Repeat([]byte("older"), 20)
+	var batch kv.Batch
+	batch.Set([]byte("key"), 1, olderValue)
+	batch.Set([]byte("key"), 2, []byte("newer"))
+	require.NoError(t, errors.Join(store.Apply(&batch), store.database.Flush(), store.WriteBackup(path), store.Close()))
+	contents := map[string]*io.SectionReader{}
+	for _, entry := range require.Value(os.ReadDir(path)) {
+		content := require.Value(os.ReadFile(filepath.Join(path, entry.Name())))
+		if filepath.Ext(entry.Name()) == ".sst" {
+			content[bytes.Index(content, olderValue)]++
+		}
+		contents[entry.Name()] = io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))
+	}
+	require.ErrorIs(t, checkAllFiles(contents), kv.ErrCorrupt)
+}
+
 func TestCheckBackupFindsEmptyOrMissingFile(t *testing.T) {
 	directory := t.TempDir()
 	writeBatchAndBackup(t, directory, 0)

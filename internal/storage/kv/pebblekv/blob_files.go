@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"pinegate.example/cordon/internal/storage/kv"
 )
@@ -28,22 +29,27 @@ func recoverBlobCorruption(err *error) {
 // checkCompactionInputs stops the store before a compaction can raise blobCorruptionPanic on its
 // own goroutine, where nothing recovers it.
 func (f failStopFS) checkCompactionInputs(compaction pebble.CompactionInfo) {
-	isChecked := map[uint64]bool{}
+	names := map[uint64]string{}
 	for _, level := range compaction.Input {
 		for _, table := range level.Tables {
-			// A blob file is never rewritten, so its ID is its file number.
-			for _, id := range table.GetBlobReferenceFiles() {
-				if number := uint64(id); !isChecked[number] {
-					isChecked[number] = true
-					f.reporter.stopOnError(convertError(f.checkBlobFooter(number)))
-				}
-			}
+			addBlobFileNames(names, table)
 		}
+	}
+	for _, name := range names {
+		f.reporter.stopOnError(convertError(checkBlobFooter(f, f.PathJoin(f.directory, name))))
 	}
 }
 
-func (f failStopFS) checkBlobFooter(number uint64) (err error) {
-	file, err := f.Open(f.PathJoin(f.directory, fmt.Sprintf("%06d.blob", number)))
+// addBlobFileNames adds the blob files to which table refers to names, whose keys are file numbers.
+func addBlobFileNames(names map[uint64]string, table pebble.TableInfo) {
+	// A blob file is never rewritten, so its ID is its file number.
+	for _, id := range table.GetBlobReferenceFiles() {
+		names[uint64(id)] = fmt.Sprintf("%06d.blob", uint64(id))
+	}
+}
+
+func checkBlobFooter(fileSystem vfs.FS, path string) error {
+	file, err := fileSystem.Open(path)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -105,6 +106,54 @@ func TestDamagedFileGivesCorruptionOrRightValues(t *testing.T) {
 			require.NoError(t, runOnStore(original, options, w.checkStore))
 		})
 	}
+}
+
+func TestVerifiedStoreHasNoDamageLeftToFind(t *testing.T) {
+	original, options := t.TempDir(), LogOptions()
+	w := writeEveryKindOfFile(t, original, options)
+	options.DisablesCompactions = true
+	for _, path := range slices.Concat(require.Value(filepath.Glob(original+"/*.blob")), require.Value(filepath.Glob(original+"/*.sst"))) {
+		for _, damage := range damagetest.ListDamages() {
+			directory := t.TempDir()
+			require.NoError(t, os.CopyFS(directory, os.DirFS(original)))
+			require.NoError(t, damage.Apply(filepath.Join(directory, filepath.Base(path))))
+			err := runOnStore(directory, options, func(store *Store) error {
+				if err := store.VerifyFiles(1 << 20); err != nil {
+					return err
+				}
+				if err := errors.Join(w.checkStore(store), compactBelow(store, "zz")); err != nil {
+					t.Errorf("%s %s: VerifyFiles has missed %v", filepath.Base(path), damage.Name, err)
+				}
+				return nil
+			})
+			if err != nil && !errors.Is(err, kv.ErrCorrupt) {
+				t.Errorf("%s %s: %v", filepath.Base(path), damage.Name, err)
+			}
+		}
+	}
+}
+
+func TestFileThatCompactionDeletesDuringVerificationIsNoDamage(t *testing.T) {
+	directory, options := t.TempDir(), LogOptions()
+	w := writeEveryKindOfFile(t, directory, options)
+	var rewrittenStore atomic.Pointer[Store]
+	options.FileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpStat {
+			if store := rewrittenStore.Swap(nil); store != nil {
+				return store.rewriteFiles(t.Context())
+			}
+		}
+		return nil
+	}))
+	options.DisablesCompactions = true
+	store := openTestStore(t, directory, options)
+	oldNames := require.Value(store.listFiles(".sst", ".blob"))
+	rewrittenStore.Store(store)
+	require.NoError(t, errors.Join(store.VerifyFiles(1<<20), w.checkStore(store)))
+	if names := require.Value(store.listRemainingFiles(oldNames)); len(names) > 0 {
+		t.Errorf("%v remain, expected their deletion during VerifyFiles", names)
+	}
+	require.NoError(t, store.Close())
 }
 
 func TestCompactionOfDamagedBlobFileReportsCorruption(t *testing.T) {

@@ -16,7 +16,7 @@
 //     Options.OnFatal, and the failed call does not return.
 //   - Open returns kv.ErrCorrupt if a manifest or a log lacks bytes that the file
 //     SYNCED-PREFIXES records as durable. A directory must therefore not be copied
-//     while in use. Damage to a table or a blob file gives kv.ErrCorrupt when it is read.
+//     while in use. Damage to a table or a blob file gives kv.ErrCorrupt when it is read, or from VerifyFiles.
 //   - After EnableLogTail, the end of the newest log may be durable only in the file LOG-TAIL.
 //     Open and Close move it to the log. Open returns kv.ErrCorrupt if it may be incomplete.
 //   - Errors and log lines are redacted.

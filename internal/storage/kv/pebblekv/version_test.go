@@ -13,6 +13,6 @@ func TestPebbleHasTheVersionWhoseInternalsWereChecked(t *testing.T) {
 	if !strings.Contains(string(require.Value(os.ReadFile("../../../../go.mod"))), checkedRequirement) {
 		t.Errorf("go.mod lacks %q. Before updating that constant, check what this package assumes about Pebble's internals: "+
 			"the compaction scheduler's constructor, the texts of a panic and of a table's size mismatch, "+
-			"the block trailer, and that OPTIONS files may be deleted", checkedRequirement)
+			"the block trailer, the blocks that ValidateBlockChecksums omits, and that OPTIONS files may be deleted", checkedRequirement)
 	}
 }
