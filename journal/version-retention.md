@@ -30,7 +30,7 @@ An executor kept every version and the genesis. Its disk and its rebuild time gr
 5. An executor that fetched a base is not ready until rule 4 holds. Replacing one disk at a time therefore loses nothing that a reader needs.
 6. The new start of the value log is durable before a segment is deleted, and no run points below it.
 
-Rule 4 uses timestamps for a dependent that cannot read the collection yet, or any more. It does not cover a new dependent that an executor's configuration still lacks.
+Rule 4 uses [tags of checkpoints](bugs/coupled-progress/slow-clock-releases-needed-versions.md) for a dependent that cannot read the collection yet, or any more. It does not cover a new dependent that an executor's configuration still lacks.
 
 ## What went wrong
 

@@ -62,7 +62,8 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 	})
 	e.maintainer = &maintainer{env: env, store: recordStore, transfers: e.transfers}
 	shared := sharedServices{
-		sessions: e.sessions, transfers: e.transfers, maintainer: e.maintainer,
+		checkpointsByTag: map[ledger.Hash]taggedCheckpoint{},
+		sessions:         e.sessions, transfers: e.transfers, maintainer: e.maintainer,
 		quotas: newFirewallQuotas(directory.Parameters), siblingThrottle: peers.NewThrottle(env),
 	}
 	var ids []uint64

@@ -49,6 +49,8 @@ type sharedServices struct {
 	maintainer      *maintainer
 	quotas          firewallQuotas
 	siblingThrottle *peers.Throttle
+	// checkpointsByTag holds the recent stable checkpoints of the collections with a base.
+	checkpointsByTag map[ledger.Hash]taggedCheckpoint
 }
 
 // pipeline is the event-loop state of one collection. Every event ends in advance.
@@ -60,14 +62,15 @@ type pipeline struct {
 	supersets  map[ledger.CollectionID]*pipeline
 	dependents []*pipeline
 
-	inbox     *inbox
-	outbox    *release.Outbox
-	preparer  *prepare.Stage
-	exchange  *exchange.Exchange
-	replica   *statesync.Replica
-	readiness *statesync.Readiness
-	pruner    pruner
-	erasure   erasureReport
+	inbox      *inbox
+	outbox     *release.Outbox
+	preparer   *prepare.Stage
+	exchange   *exchange.Exchange
+	replica    *statesync.Replica
+	readiness  *statesync.Readiness
+	pruner     pruner
+	tagHistory tagHistory
+	erasure    erasureReport
 	sharedServices
 
 	hasGenesis bool
@@ -137,6 +140,7 @@ func newPipeline(env node.Env, self ledger.NodeID, w *worker, shared sharedServi
 		readers: []*pipeline{p}, siblingCheckpoints: map[int]ledger.Checkpoint{},
 		pollTimer: env.NewTimer(p.advancePruning), pauseTimer: env.NewTimer(p.advancePruning),
 	}
+	p.tagHistory.sightings = map[ledger.CollectionID][]tagSighting{}
 	p.erasure.pauseTimer = env.NewTimer(p.advanceCopyScan)
 	p.lag = newLagMonitor(env)
 	p.stallTimer = env.NewTimer(func() {
@@ -225,6 +229,7 @@ func (p *pipeline) advance() {
 	if p.hasWholeHistory() {
 		p.readiness.Advance(p.progress.height)
 	}
+	p.registerCheckpointTag()
 	p.advancePruning()
 	p.advanceCopyScan()
 	p.dropReleasedBundles()
@@ -363,6 +368,7 @@ func (p *pipeline) finishStep(run *blockRun) {
 	if header.VectorDelta == nil {
 		p.inbox.vectorBase = header
 	}
+	p.recordTagSightings(run.Block)
 	p.dropBlocksThrough(header.Height)
 	p.executed = executedPoint{getLogPoint(header), run.sequence}
 	p.queueExecutedBlock(run, arrivalTime)

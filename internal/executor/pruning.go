@@ -99,6 +99,7 @@ func (p *pipeline) checkReader(reader *pipeline) bool {
 	}
 	if height := reader.storedCheckpointHeight; height > s.checkedHeight && (reader != p || height >= s.certifiedHeight) {
 		target, lastHeight, hasPassed, isDeferred, isReadByRemoved := s.target, p.progress.height, false, false, false
+		precedingHeight := min(p.tagHistory.findPrecedingHeight(reader.worker.collection.ID, height), lastHeight)
 		s.hasJob, s.checkedHeight = true, height
 		p.runRepeatableJob(func() error {
 			header, err := reader.worker.loadHeaderWithVector(height)
@@ -110,7 +111,9 @@ func (p *pipeline) checkReader(reader *pipeline) bool {
 				isDeferred, err = export.IsBaseDeferred(w.store, w.directory, w.collection, last.ParsedHeader, target)
 			}
 			isReadByRemoved = err == nil && reader != p && p.worker.canRemovedMembersRead(header, last.ParsedHeader)
-			hasPassed = err == nil && !isDeferred && p.worker.hasPassedBase(header, last.ParsedHeader, target)
+			if err == nil && !isDeferred {
+				hasPassed, err = p.worker.hasPassedBase(header, last.ParsedHeader, precedingHeight, target)
+			}
 			return err
 		}, func(uint64) {
 			s.hasJob, s.hasPassed, s.isDeferred, s.isReadByRemoved = false, hasPassed, isDeferred, isReadByRemoved
@@ -120,26 +123,22 @@ func (p *pipeline) checkReader(reader *pipeline) bool {
 	return false
 }
 
-// hasPassedBase reports whether no descendant of a reader's header reads this collection below base.
-// last is the header of this collection's last stored block.
-func (w *worker) hasPassedBase(header, last *ledger.Header, base *wire.Snapshot) bool {
+// hasPassedBase reports whether no descendant of a reader's header reads this collection below base. last is the header
+// of this collection's last stored block, and its stored block at precedingHeight is known to precede header.
+func (w *worker) hasPassedBase(header, last *ledger.Header, precedingHeight uint64, base *wire.Snapshot) (bool, error) {
 	if ledger.CollectionID(header.Collection) == w.collection.ID {
-		return w.getBase().GetHeight() == base.Height || header.GetLogSeconds() >= base.LogSeconds+header.VersionRetention.GetSeconds()/installDelayDivisor
+		return w.getBase().GetHeight() == base.Height || header.GetLogSeconds() >= base.LogSeconds+header.VersionRetention.GetSeconds()/installDelayDivisor, nil
 	}
-	// Vectors never decrease. A dependent that cannot read the collection only has to be at a later time.
-	position, _ := header.GetVector().FindPosition(w.collection.ID)
-	return position >= base.Base.Position || !w.mayBeReadAfter(header, last) && isAfterScheduling(header, last, base)
-}
-
-// isAfterScheduling reports whether a dependent's header was proposed well after base was scheduled. The two logs' timestamps
-// must be from the same clock for that, so it allows for a jump or a step back in the log that ends with last.
-func isAfterScheduling(header, last *ledger.Header, base *wire.Snapshot) bool {
-	const margin = 2 * int64(ledger.MaxClockError)
-	// The log time hardly follows a jump, so the second term is the time of the scheduling by the present clock.
-	scheduledNs := max(base.Base.TimestampNs, int64(base.LogSeconds)*int64(time.Second)-last.LogTimeOffsetNs)
-	// The orderers' probes keep last recent. A header that is far ahead of it may be from before a step back.
-	mayPrecedeStepBack := last.ClockEra > 0 && last.VersionRetention.GetSeconds() > 0 && header.TimestampNs > last.TimestampNs+int64(ledger.MaxLogTimeStep)+margin
-	return header.TimestampNs > scheduledNs+margin && !mayPrecedeStepBack
+	// Vectors never decrease.
+	if position, _ := header.GetVector().FindPosition(w.collection.ID); position >= base.Base.Position {
+		return true, nil
+	}
+	// The deletion does not rely on the timestamps. It waits for them so that a restore accepts the dependent's checkpoint.
+	if precedingHeight < base.Base.Height || w.mayBeReadAfter(header, last) || !isAfterScheduling(header, header, last, base) {
+		return false, nil
+	}
+	preceding, err := w.loadRecordWithoutWrites(precedingHeight)
+	return err == nil && !w.mayBeReadAfter(header, preceding.ParsedHeader), err
 }
 
 // minOmittingQuorum is the size of the smallest quorum that omits a member.

@@ -3,6 +3,7 @@ package executor
 import (
 	"errors"
 	"sort"
+	"time"
 
 	"pinegate.example/cordon/internal/executor/release"
 	"pinegate.example/cordon/internal/ledger"
@@ -65,36 +66,72 @@ func findMinResumeHeight(store *records.Store, directory *ledger.Directory, coll
 	if err != nil {
 		return 0, err
 	}
-	minHeight, bases := ownBase.GetBase().GetHeight(), map[ledger.CollectionID]*wire.Snapshot{}
+	minHeight, bases := ownBase.GetBase().GetHeight(), map[ledger.CollectionID]dependencyBase{}
 	for _, id := range collection.Supersets {
 		if base, err := store.ReadBase(uint64(id)); err != nil {
 			return 0, err
 		} else if base != nil {
-			bases[id] = base
+			last, err := newStoreReader(store, directory, directory.FindCollection(id)).loadLastHeader()
+			if err != nil {
+				return 0, err
+			}
+			bases[id] = dependencyBase{base, last}
 		}
 	}
 	if len(bases) == 0 {
 		return minHeight, nil
 	}
-	progress, err := ReadProgress(store, collection.ID)
-	if err != nil {
-		return 0, err
-	}
-	w := &worker{store: store, directory: directory, collection: collection, releases: &release.Builder{Directory: directory, Collection: collection}}
-	height, err := w.findLastReadBelowBases(bases, max(minHeight+1, collection.GetFirstHeight()), progress.Height)
+	height, err := newStoreReader(store, directory, collection).findLastReadBelowBases(bases, max(minHeight+1, collection.GetFirstHeight()))
 	return max(minHeight, height), err
 }
 
-// findLastReadBelowBases returns the highest of the heights firstHeight to lastHeight whose block may read a dependency below
+// dependencyBase is the installed base of a dependency, and the result of its loadLastHeader.
+type dependencyBase struct {
+	base *wire.Snapshot
+	last *ledger.Header
+}
+
+// newStoreReader returns a worker that can only load block records.
+func newStoreReader(store *records.Store, directory *ledger.Directory, collection *ledger.Collection) *worker {
+	return &worker{store: store, directory: directory, collection: collection, releases: &release.Builder{Directory: directory, Collection: collection}}
+}
+
+// loadLastHeader returns that of the last stored block, or the genesis if the store lacks it.
+func (w *worker) loadLastHeader() (*ledger.Header, error) {
+	progress, err := ReadProgress(w.store, w.collection.ID)
+	if err != nil {
+		return nil, err
+	}
+	record, err := w.loadRecordWithoutWrites(progress.Height)
+	if errors.Is(err, kv.ErrCorrupt) {
+		return nil, err
+	} else if err != nil {
+		return ledger.NewGenesisHeader(w.collection), nil //nolint:nilerr // A repair or a state transfer has yet to store the block.
+	}
+	return record.ParsedHeader, nil
+}
+
+// findLastReadBelowBases returns the highest stored height from firstHeight on whose block may read a dependency below
 // its entry in bases, or zero. A block that the store lacks counts as such.
-func (w *worker) findLastReadBelowBases(bases map[ledger.CollectionID]*wire.Snapshot, firstHeight, lastHeight uint64) (_ uint64, corruption error) {
-	count := sort.Search(int(lastHeight+1-min(firstHeight, lastHeight+1)), func(offset int) bool {
+func (w *worker) findLastReadBelowBases(bases map[ledger.CollectionID]dependencyBase, firstHeight uint64) (_ uint64, corruption error) {
+	progress, err := ReadProgress(w.store, w.collection.ID)
+	last, lastErr := w.loadLastHeader()
+	if err = errors.Join(err, lastErr); err != nil {
+		return 0, err
+	}
+	// No descendant of a block that has passed the bases reads below them, so the search needs no monotonic timestamps.
+	count := sort.Search(int(progress.Height+1-min(firstHeight, progress.Height+1)), func(offset int) bool {
 		header, err := w.loadHeaderWithVector(firstHeight + uint64(offset))
 		if errors.Is(err, kv.ErrCorrupt) {
 			corruption = err
 		}
-		for id, base := range bases {
-			if err != nil || mayReadBelowBase(header, id, base) {
+		if err != nil {
+			return false
+		}
+		for id, dependency := range bases {
+			// A read makes its entry fresh, so a block from after the scheduling has a lower entry only if it reads nothing.
+			position, _ := header.GetVector().FindPosition(id)
+			if position < dependency.base.Base.Position && !isAfterScheduling(header, last, dependency.last, dependency.base) {
 				return false
 			}
 		}
@@ -106,8 +143,15 @@ func (w *worker) findLastReadBelowBases(bases map[ledger.CollectionID]*wire.Snap
 	return firstHeight + uint64(count) - 1, corruption
 }
 
-// mayReadBelowBase relies on a read making its entry fresh, so a block from well after the base's scheduling has a lower entry only if it reads nothing.
-func mayReadBelowBase(header *ledger.Header, dependency ledger.CollectionID, base *wire.Snapshot) bool {
-	position, _ := header.GetVector().FindPosition(dependency)
-	return position < base.Base.Position && header.TimestampNs <= base.Base.TimestampNs+2*int64(ledger.MaxClockError)
+// isAfterScheduling reports whether a dependent's header was proposed well after base was scheduled. dependentLast and
+// dependencyLast end the two logs. In a log whose clock has stepped back, the log time converts a time to the clock of that last block.
+func isAfterScheduling(header, dependentLast, dependencyLast *ledger.Header, base *wire.Snapshot) bool {
+	proposedNs, scheduledNs := header.TimestampNs, base.Base.TimestampNs
+	if header.ClockEra < dependentLast.ClockEra {
+		proposedNs = min(proposedNs, header.GetLogTimeNs()-dependentLast.LogTimeOffsetNs)
+	}
+	if dependencyLast.ClockEra > 0 {
+		scheduledNs = max(scheduledNs, int64(base.LogSeconds)*int64(time.Second)-dependencyLast.LogTimeOffsetNs)
+	}
+	return proposedNs > scheduledNs+2*int64(ledger.MaxClockError)
 }

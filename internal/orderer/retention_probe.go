@@ -13,6 +13,7 @@ import (
 // A retention of versions deletes only what later blocks permit. The earliest position moves in blocks with a transaction,
 // a base needs checkpoints, and each dependent needs a checkpoint whose vector has passed the base. Where the clients
 // cause none of these, a voter submits key probes, which are valid in every format that has submissions.
+// A dependent that cannot read a collection gets the tag of that one's checkpoint instead, from the orderers of every shard.
 // See docs/internals/retention.md, "Idle collections".
 const (
 	// A round ensures a checkpoint with recent vector entries. There are probeRoundsPerRetention rounds, within these limits.
@@ -128,7 +129,28 @@ func (p *retentionProber) handleTick() {
 	if len(p.queue) == 0 && log.getVersionRetention() > 0 && log.history.delivered.GetLastPosition() == p.tickPosition {
 		p.queue = []ledger.KeyProbe{{}}
 	}
+	if log.voter == nil {
+		p.queue = nil
+	}
+	if tags := p.listCheckpointTags(); len(tags) > 0 {
+		p.queue = slices.Insert(p.queue, 0, ledger.KeyProbe{CheckpointTags: tags})
+	}
 	p.submitNext()
+}
+
+// canRead reports whether the log lists dependency, and may still raise its position of it.
+func (p *retentionProber) canRead(dependency *collectionLog) bool {
+	return slices.Contains(p.log.history.delivered.Dependencies, dependency.collection.ID) && dependency.isReadableBy(p.log.committee.Members)
+}
+
+// listCheckpointTags returns those of this cluster's stable checkpoints in the dependencies that the log cannot read.
+func (p *retentionProber) listCheckpointTags() (tags []ledger.Hash) {
+	for _, dependency := range p.listRetainedDependencies() {
+		if stable := dependency.checkpoints.GetStable(); stable.Height > 0 && !p.canRead(dependency) {
+			tags = append(tags, stable.ComputeTag())
+		}
+	}
+	return tags
 }
 
 // listRoundProbes has one probe for each read, so that a stalled dependency holds back no other. The checkpoint follows them.
@@ -136,9 +158,9 @@ func (p *retentionProber) listRoundProbes() (probes []ledger.KeyProbe) {
 	adapter := logAdapter{p.log}
 	for _, dependency := range p.listRetainedDependencies() {
 		id := dependency.collection.ID
-		position, isListed := p.log.history.delivered.GetVector().FindPosition(id)
+		position, _ := p.log.history.delivered.GetVector().FindPosition(id)
 		_, isStalled := adapter.FindStall(id, p.log.self.Cluster().Shard)
-		if isListed && position < p.dependencyPositions[id] && !isStalled && !adapter.IsDependencyClosed(id) {
+		if p.canRead(dependency) && position < p.dependencyPositions[id] && !isStalled {
 			probes = append(probes, ledger.KeyProbe{Minimums: []*wire.MinimumPosition{{Collection: uint64(id)}}})
 		}
 	}
@@ -151,7 +173,7 @@ func (p *retentionProber) listRoundProbes() (probes []ledger.KeyProbe) {
 // submitNext submits the first probe of the queue, or ends the tick.
 func (p *retentionProber) submitNext() {
 	log := p.log
-	if len(p.queue) == 0 || log.voter == nil || !(logAdapter{log}).IsAdmitting() || log.lacksPartners() {
+	if len(p.queue) == 0 || !(logAdapter{log}).IsAdmitting() || log.lacksPartners() {
 		p.finishTick()
 		return
 	}

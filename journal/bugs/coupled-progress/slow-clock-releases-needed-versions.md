@@ -1,18 +1,26 @@
 # A clock that was behind released versions that a dependent had yet to read
 
-**Found by** a model that read the code, and reproduced in the simulator. It is **fixed only for errors that exceed the dependent's lag**.
+**Found by** a model that read the code, and reproduced in the simulator.
 
-**Symptom.** An executor lagged in a dependent that had read a collection before a member's removal. The clocks then went back by 100 days, and the executor deleted the versions of that read.
+**Symptom.** An executor lagged in a dependent that had read a collection before a member's removal. The clocks then went back, and the executor deleted the versions of that read.
+After such a step, an executor's report also let a restore resume the dependent from block 0, although block 101 read below the installed base.
 
-**Cause.** A dependent that can no longer read a collection passes a base by timestamp. Its old checkpoint was later than a base from the wrong clock.
+**Cause.** A dependent that can no longer read a collection passed a base by timestamp. Its old checkpoint was later than a base from the wrong clock. No comparison of two logs' timestamps proves their order.
 
-**Fix.** The executor converts the base's time to the collection's present clock by the log time, which covers a corrected error. After a step back, it also refuses a checkpoint that is over 11 minutes ahead of the collection's last block.
+**Fix.** The orderers put the proof into the dependent's log. Each submits a key probe with a [hash of its stable checkpoint](../../../docs/internals/retention.md#idle-collections) in the collection, which nobody can compute earlier.
+An executor deletes only once the dependent has a stable checkpoint after such a probe, and the tagged checkpoint follows the base's scheduling and already shows that the dependent cannot read.
+Probes are valid in every format with a retention, so no rule changes.
 
-**What remains.** No comparison of timestamps is sound. If a step back lasts, the wrong clock reaches the old checkpoint's time after as long as the step was. A dependent's own clock can also have been ahead at its checkpoint.
-Either loses versions only if the dependent also lags at this cluster by more than about a quarter of the retention. A sound rule needs evidence in the dependent's log that follows the base, and a dependent that cannot name the collection has none.
+A restore still finds the last possible read by timestamps, since a store keeps no tag and v0.3.0 wrote none. It now shares that comparison with the deletion, and converts the times of both logs across a step back.
+It could still misjudge a block if the clocks stepped back by more than a retention while the dependent had no block for as long.
 
-**Rejected.** The highest timestamp that the collection has ever had. A corrected jump looks like a step back, so that would [stop the erasure](clock-error-stops-erasure.md).
+| Rejected | Why |
+|---|---|
+| The highest timestamp that the collection has ever had | A corrected jump looks like a step back, so that would [stop the erasure](clock-error-stops-erasure.md) |
+| Refusing a checkpoint that is over 11 minutes ahead of the collection's last block | This was the first fix. It failed for a smaller step, and once the wrong clock had reached the old checkpoint's time |
+| The checkpoint's height in the probe | A removed member would learn the collection's volume |
+| A header field that drops the dependency | It needs format 4, and tells the removed member |
 
-**Cost.** Once a collection's clock has stepped back, such a dependent passes no base while the collection is stalled.
+**Cost.** Such a dependent gets one small transaction from each orderer every 5 minutes. A restarted executor waits for the next one, and an executor deletes nothing there while all orderers of its cluster run v0.3.0.
 
-**Tests.** `TestClockThatIsBehindReleasesNoVersionThatADependentReads` and `TestDependentPassesABaseOnlyByTheSameClock`. `TestKnownBugLastingStepBackReleasesVersionsOfLaggingDependent` shows the remainder.
+**Tests.** `TestClockThatIsBehindReleasesNoVersionThatADependentReads`, `TestEveryShardErasesBesideDependentThatCannotRead`, `TestRestoreAfterStepBackResumesAfterEveryReadBelowBase` and `TestDependentPassesABaseOnlyByTheSameClock`.

@@ -1,0 +1,46 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/executor"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/storage/records"
+)
+
+// Most blocks of the dependent precede the step back, so their timestamps are later than that of the base.
+func TestRestoreAfterStepBackResumesAfterEveryReadBelowBase(t *testing.T) {
+	s := startSingleNodeTiers(t, ledger.CurrentFormat, "a+b+c", "a+c")
+	all, dependent, n := s.FindCollection("a+b+c"), s.FindCollection("a+c"), s.GetNode(firstCluster.Executor(0))
+	s.commitBlocks(all, 1)
+	s.commitBlocks(dependent, 100)
+	s.requireApplied(s.submitCopy(1, dependent, all))
+	readHeight := s.getCommittedTip(dependent).Height
+	s.commitBlocks(all, 2)
+	s.removeAllBut(all, 1, 2)
+	s.setOrdererClocks(-100 * 24 * time.Hour)
+	s.retainVersions(2*time.Second, 1, 2)
+	s.requireNoError(s.RunUntil(10*time.Minute, "the erasure", func() bool { return s.getStatus(n.ID, all).ErasedPosition > 0 }))
+	report := require.Value(executor.ReportCollection(records.NewStore(n.Store.Clone()), n.Directory, n.Directory.FindCollection(dependent.ID)))
+	s.requireTrue(report.MinResumeHeight >= readHeight, "MinResumeHeight is %d, but block %d reads below the base", report.MinResumeHeight, readHeight)
+}
+
+// Each backup directly follows the installation of a base, which the dependent passes without a read.
+func TestBackupsInOrderRestoreBesideUnreadableDependency(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, sim.NewTopology(2, 0, 0, 0, "a+b+c", "a+c"))
+	all, dependent, id := s.FindCollection("a+b+c"), s.FindCollection("a+c"), firstCluster.Executor(0)
+	s.startNodes()
+	s.retainVersions(20*time.Second, 1, 2, 3)
+	s.requireApplied(s.submitCopy(1, dependent, all))
+	s.removeAllBut(all, 1, 2)
+	for range 3 {
+		position := s.getStatus(id, all).ErasedPosition
+		s.requireNoError(s.RunUntil(10*time.Minute, "the next base", func() bool { return s.getStatus(id, all).ErasedPosition > position }))
+		s.requireNoError(s.restoreSite(1, s.backUpTiers(1, ledger.RoleExecutor, ledger.RoleOrderer)))
+		s.requireAnswers(1, dependent)
+	}
+}
