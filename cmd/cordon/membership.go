@@ -49,6 +49,7 @@ func newCloseCommand() *cobra.Command {
 	command := newMembershipCommand("close", "Approve that a shared collection becomes read-only, for good", &options, (*company.Directory).CloseCollection)
 	command.Flags().StringSliceVar(&options.OmittedMembers, "without", nil, "close it without these `members`, which are gone or unwilling")
 	command.Flags().BoolVar(&options.IsAlone, "alone", false, "close it without any other member")
+	command.Flags().StringSliceVar(&options.OtherCollections, "together", nil, "also close these `collections`, as is required if they and this one can read each other")
 	command.MarkFlagsMutuallyExclusive("without", "alone")
 	return command
 }

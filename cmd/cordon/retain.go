@@ -24,8 +24,8 @@ func newRetainCommand() *cobra.Command {
 		if err := errors.Join(logErr, versionsErr); err != nil {
 			return "", err
 		}
-		if retention.Versions == nil && (retention.Log == nil || len(retention.Purgers) > 0 || retention.Revision > 0) {
-			return "", errors.New("expected --log or --versions; --purgers and --revision need --versions")
+		if retention.Versions == nil && (retention.Log == nil && !retention.EndsHold || len(retention.Purgers) > 0 || retention.Revision > 0) {
+			return "", errors.New("expected --log, --versions or --end-hold; --purgers and --revision need --versions")
 		}
 		revision, err := directory.Retain(collection, retention)
 		return describeRetention(retention, revision), err
@@ -36,6 +36,7 @@ func newRetainCommand() *cobra.Command {
 	flags.StringVar(&versionsText, "versions", "", "how long a past position stays readable: a `duration` as for --log")
 	flags.StringSliceVar(&retention.Purgers, "purgers", nil, "the `members` whose clients may purge records (default none)")
 	flags.BoolVar(&retention.AllowsProtectedPurges, "purge-protected", false, "accept that, until format 4, --purgers can delete records that a contract protects")
+	flags.BoolVar(&retention.EndsHold, "end-hold", false, "delete the versions that a closed collection keeps for one that your nodes had yet to start")
 	flags.Uint32Var(&retention.Revision, "revision", 0, "the `number` of this agreement on --versions (default the company's next)")
 	return command
 }

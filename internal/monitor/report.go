@@ -188,9 +188,9 @@ func (b *reportBuilder) addObservation(o observation, now time.Time) {
 		for _, path := range last.KeptStores {
 			b.addProblem(KindRetention, last.Name, "no erasure is reported while "+path+" exists; delete it once every node of the cluster is ready", name)
 		}
-		if !last.HoldEnd.IsZero() {
-			b.addProblem(KindRetention, last.Name, "old versions are kept until "+last.HoldEnd.Format(time.DateOnly)+
-				", since it was closed while a smaller collection waited for a member's update", name)
+		if last.HasInheritedHold {
+			b.addProblem(KindRetention, last.Name, "old versions are kept, since it was closed while a smaller collection waited for a member's update; "+
+				`once your nodes have every collection that your company has agreed to or been added to, run "cordon collection retain --end-hold"`, name)
 		}
 		for _, blocker := range last.HoldBlockers {
 			b.addProblem(KindRetention, last.Name, "old versions are kept for "+blocker+", which is unreachable, or whose smaller collection waits for a member's update", name)

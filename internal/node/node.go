@@ -97,8 +97,8 @@ type CollectionStatus struct {
 	RetentionBlockers []string `json:"retention_blockers,omitempty"`
 	// HoldBlockers names the members for which an orderer's log keeps all versions, since a member of a dependent has not started it.
 	HoldBlockers []string `json:"hold_blockers,omitempty"`
-	// HoldEnd is the time until which a closed collection keeps the hold that it had at its closure.
-	HoldEnd time.Time `json:"hold_end,omitzero"`
+	// HasInheritedHold is set at an orderer while a closed collection keeps the hold that it had at its closure.
+	HasInheritedHold bool `json:"inherited_hold,omitempty"`
 	// NeedsFormatToErase is set at an orderer if the collection allows purges, but is closed in a format that then erases nothing.
 	NeedsFormatToErase bool `json:"needs_format_to_erase,omitempty"`
 	// ErasedPosition is the one through which this node's store holds no block, and so nothing that a purge there has removed.

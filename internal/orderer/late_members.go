@@ -102,19 +102,30 @@ func (l *collectionLog) findLateMember(dependency *collectionLog) (_ ledger.Comp
 	return 0, false
 }
 
-// FindUnprotectedSeat returns the seat of a member that is known to be late, while dependency cannot hold its versions for that
-// member, as in format 3. Unlike a hold, this delays reads, so an outage alone must not cause it. It also returns the seat of a
+// mayOrderWithout reports whether the log has a block since company became a member, or the started members can commit one.
+func (l *collectionLog) mayOrderWithout(company ledger.CompanyID) bool {
+	committed := l.history.committed
+	return committed.Height > committed.FindJoinHeight(company) || l.committee.ContainsQuorum(slices.DeleteFunc(slices.Clone(l.committee.Voters), func(id ledger.NodeID) bool {
+		_, hasStarted := l.started.isSaved[id.Cluster().Company]
+		return !hasStarted
+	}))
+}
+
+// FindUnprotectedSeat returns the seat of a member that is known to be late, while dependency does not hold its versions for that
+// member. In format 3 it never does. Unlike a hold, this delays reads, so an outage alone must not cause it. It also returns the seat of a
 // joining member, which relies on every quorum of three members having checked the blocks that a read names.
 func (a logAdapter) FindUnprotectedSeat(id ledger.CollectionID) (_ ledger.ClusterID, found bool) {
 	l, source := a.log, a.log.logByID[id].history.committed
 	if seat, isJoining := l.committee.FindJoiningSeat(); isJoining {
 		return seat, true
 	}
-	if len(l.started.isLate) == 0 || l.voter == nil || source.GetRules().HasVersionHolds || source.VersionRetention.GetSeconds() == 0 {
+	// The first block can have a read, and markLateMembers runs only once it has committed.
+	isEmpty := l.history.committed.Height == 0
+	if len(l.started.isLate) == 0 && !isEmpty || l.voter == nil || source.HoldsVersions() || source.VersionRetention.GetSeconds() == 0 {
 		return ledger.ClusterID{}, false
 	}
 	for _, company := range l.committee.Members {
-		if l.started.isLate[company] && source.HasMember(company) {
+		if _, hasStarted := l.started.isSaved[company]; (l.started.isLate[company] || isEmpty && !hasStarted) && source.HasMember(company) {
 			return l.committee.GetCluster(company), true
 		}
 	}

@@ -115,18 +115,37 @@ func (l *collectionLog) isReadableBy(members []ledger.CompanyID) bool {
 	})
 }
 
-// awaitsDependentClosure accepts a nil change. Collections that read each other cannot close one after the other. They close
-// together, once the company has approved all of their closures and holds every block that they name.
+// awaitsDependentClosure accepts a nil change.
 func (l *collectionLog) awaitsDependentClosure(change *ledger.MembershipChange) bool {
-	if change == nil {
-		return false
-	}
+	return change != nil && len(l.listAwaitedDependents(change)) > 0
+}
+
+// listAwaitedDependents returns the collections that keep change from starting. Collections that read each other cannot close one
+// after the other. They close together, once the company has approved all of their closures and holds every block that they name.
+func (l *collectionLog) listAwaitedDependents(change *ledger.MembershipChange) []*ledger.Collection {
 	dependents, cycle := consensus.ListDependentsToClose(l.directory, l.collection, change)
-	return slices.ContainsFunc(dependents, func(dependent *ledger.Collection) bool { return !l.frontiers.IsClosureUsable(dependent.ID) }) ||
-		slices.ContainsFunc(cycle, func(collection *ledger.Collection) bool {
-			log := l.logByID[collection.ID]
-			return !log.hasApprovedClosure() || !l.frontiers.IsUsable(log.history.committed)
-		})
+	dependents = slices.DeleteFunc(dependents, func(dependent *ledger.Collection) bool { return l.frontiers.IsClosureUsable(dependent.ID) })
+	for _, collection := range cycle {
+		if log := l.logByID[collection.ID]; !log.hasApprovedClosure() || !l.frontiers.IsUsable(log.history.committed) {
+			dependents = append(dependents, collection)
+		}
+	}
+	return dependents
+}
+
+// listClosureBlockers names the other open collections for which an approved closure waits.
+func (l *collectionLog) listClosureBlockers() (names []string) {
+	if !l.isClosing() {
+		return nil
+	}
+	for _, change := range l.membershipChanges {
+		for _, dependent := range l.listAwaitedDependents(change) {
+			if dependent != l.collection && !l.logByID[dependent.ID].history.committed.IsClosed() {
+				names = append(names, dependent.Name)
+			}
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
 func (l *collectionLog) hasApprovedClosure() bool {

@@ -58,7 +58,7 @@ func (l *collectionLog) getStatus() node.CollectionStatus {
 		FirstHeight:        l.store.firstHeight,
 		RetentionBlockers:  l.horizon.listBlockers(),
 		HoldBlockers:       l.hold.listBlockers(),
-		HoldEnd:            l.hold.getInheritedEnd().UTC(),
+		HasInheritedHold:   l.hold.isInherited(),
 	}
 	switch {
 	case l.voter != nil:
@@ -73,6 +73,9 @@ func (l *collectionLog) getStatus() node.CollectionStatus {
 		status.WaitingFor = "the other members to start it, since their orderers have never answered"
 	} else if l.startWait.isUnstarted() {
 		status.WaitingFor = "the other members to start it and commit this orderer's key, or an update that lists it as abandoned"
+	}
+	if names := l.listClosureBlockers(); len(names) > 0 {
+		status.WaitingFor = "the closure of " + strings.Join(names, ", ") + ", whose other members could still read this collection"
 	}
 	if l.lacksMember() {
 		status.WaitingFor = "its update, since the collection has gained a member"

@@ -15,9 +15,6 @@ import (
 // voters differ about the requests, and must not cause one leader change after another with that.
 const minHoldRetryDelay, maxHoldRetryDelay = 2 * time.Second, time.Minute
 
-// inheritedHoldCheckPeriod bounds how late a corrected clock ends the hold of a closed collection.
-const inheritedHoldCheckPeriod = time.Hour
-
 // versionHold exchanges the requests for a hold of one collection's versions, and decides when a block starts or ends it.
 // A hold starts if 2f+1 orderers of one cluster request it. It ends once 2f+1 orderers of every cluster of every member do not.
 type versionHold struct {
@@ -70,36 +67,27 @@ func (h *versionHold) noteCommitted(header, parent *ledger.Header) {
 	}
 }
 
-// listLateMembers returns the members for which this orderer requests the hold. A dependent without a block since such a member's start has read nothing.
+// listLateMembers returns the members for which this orderer requests the hold.
 func (h *versionHold) listLateMembers() (companies []ledger.CompanyID) {
 	for _, dependent := range h.log.dependents {
-		if company, found := dependent.findLateMember(h.log); found && dependent.history.committed.Height > dependent.history.committed.FindJoinHeight(company) {
+		if company, found := dependent.findLateMember(h.log); found && dependent.mayOrderWithout(company) {
 			companies = append(companies, company)
 		}
 	}
 	return companies
 }
 
-// getInheritedEnd returns the end of a hold that was active at the closure, or the zero time. That hold may be for this
-// company, in a dependent that it has yet to join, and the other members can no longer request it.
-func (h *versionHold) getInheritedEnd() time.Time {
-	log := h.log
-	if !log.history.committed.IsClosed() || !log.history.committed.HoldsVersions() {
-		return time.Time{}
-	}
-	closure := log.committee.Genesis
-	for _, epoch := range slices.Backward(log.pastEpochs) {
-		if epoch.committee.Genesis.IsClosed() {
-			closure = epoch.committee.Genesis
-		}
-	}
-	return time.Unix(0, closure.TimestampNs).Add(ledger.JoinWindow)
+// isInherited reports whether a closed copy still has the hold that was active at the closure. That hold may be for this company,
+// in a dependent that its nodes do not know yet. No other member can request it any more, so only the company's approval ends it.
+func (h *versionHold) isInherited() bool {
+	committed := h.log.history.committed
+	return committed.IsClosed() && committed.HoldsVersions() && !committed.VersionRetention.GetEndsHold()
 }
 
 // sendRequest tells the voters what this orderer needs, and repeats that while the log differs from it.
 func (h *versionHold) sendRequest() {
-	log, inheritedRemainder := h.log, h.getInheritedEnd().Sub(h.log.env.Now())
-	isRequested := len(h.listLateMembers()) > 0 || inheritedRemainder > 0
+	log := h.log
+	isRequested := len(h.listLateMembers()) > 0 || h.isInherited()
 	isHeld := log.history.committed.HoldsVersions()
 	if isRequested != isHeld || !h.hasSent && (isRequested || h.isRequested) {
 		h.isRequested, h.hasSent = isRequested, true
@@ -109,8 +97,6 @@ func (h *versionHold) sendRequest() {
 	}
 	if isRequested != isHeld {
 		h.updateTimer.Reset(h.backoff.GetNextDelay())
-	} else if inheritedRemainder > 0 {
-		h.updateTimer.Reset(min(inheritedRemainder, inheritedHoldCheckPeriod))
 	}
 }
 
@@ -153,7 +139,8 @@ func (h *versionHold) listHoldingMembers() []ledger.CompanyID {
 // canToggle reports whether a child of parent may end its hold, or start one that requestCount orderers of a cluster request.
 func (h *versionHold) canToggle(parent *ledger.Header, requestCount int) bool {
 	if parent.HoldsVersions() {
-		return len(h.listHoldingMembers()) == 0
+		// The releases from before the closure do not count. A late company has always sent those.
+		return !h.isInherited() && len(h.listHoldingMembers()) == 0
 	}
 	for cluster, requesters := range h.requesters { // The result does not depend on the order.
 		if countBits(requesters) >= requestCount && slices.Contains(h.log.committee.Members, cluster.Company) {
@@ -191,7 +178,7 @@ func (h *versionHold) noteProposal(header *ledger.Header) {
 
 // listBlockers names the members that the hold waits for.
 func (h *versionHold) listBlockers() (names []string) {
-	if !h.log.history.committed.HoldsVersions() || h.log.voter == nil || h.getInheritedEnd().After(h.log.env.Now()) {
+	if !h.log.history.committed.HoldsVersions() || h.log.voter == nil || h.isInherited() {
 		return nil
 	}
 	companies := h.listLateMembers()

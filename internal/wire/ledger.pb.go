@@ -1963,8 +1963,10 @@ type VersionRetention struct {
 	Seconds uint64 `protobuf:"varint,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
 	// The members whose clients may purge records, ascending.
 	PurgingCompanies []uint32 `protobuf:"varint,3,rep,packed,name=purging_companies,json=purgingCompanies,proto3" json:"purging_companies,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Since format 4: the orderers of a closed copy may end the hold that was active at the closure.
+	EndsHold      bool `protobuf:"varint,4,opt,name=ends_hold,json=endsHold,proto3" json:"ends_hold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VersionRetention) Reset() {
@@ -2016,6 +2018,13 @@ func (x *VersionRetention) GetPurgingCompanies() []uint32 {
 		return x.PurgingCompanies
 	}
 	return nil
+}
+
+func (x *VersionRetention) GetEndsHold() bool {
+	if x != nil {
+		return x.EndsHold
+	}
+	return false
 }
 
 var File_cordon_v1_ledger_proto protoreflect.FileDescriptor
@@ -2205,11 +2214,12 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\fattestations\x18\x02 \x03(\v2\x14.cordon.v1.SignatureR\fattestations\x12+\n" +
 	"\x11release_signature\x18\x03 \x01(\fR\x10releaseSignature\x124\n" +
 	"\x16release_key_generation\x18\n" +
-	" \x01(\rR\x14releaseKeyGeneration\"u\n" +
+	" \x01(\rR\x14releaseKeyGeneration\"\x92\x01\n" +
 	"\x10VersionRetention\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\x04R\aseconds\x12+\n" +
-	"\x11purging_companies\x18\x03 \x03(\rR\x10purgingCompaniesB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\x11purging_companies\x18\x03 \x03(\rR\x10purgingCompanies\x12\x1b\n" +
+	"\tends_hold\x18\x04 \x01(\bR\bendsHoldB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_ledger_proto_rawDescOnce sync.Once

@@ -21,11 +21,12 @@ func init() {
 		mutation{"Membership: a former member holds back the horizon", "internal/orderer/horizon.go", "len(log.listAwaitedMembers()) > 0", "false"},
 		mutation{"Membership: no vote for a withdrawn addition", "internal/orderer/voter.go", "v.log.collection.IsWithdrawn(header.Change)", "false"},
 		mutation{"Membership: a joined member counts for quorums", "internal/ledger/membership.go", " && !endsJoining", ""},
-		mutation{"Hold: outlasts a closure", "internal/orderer/version_hold.go", " || inheritedRemainder > 0", ""},
+		mutation{"Hold: outlasts a closure", "internal/orderer/version_hold.go", "committed.IsClosed() && committed.HoldsVersions()", "false"},
+		mutation{"Hold: precedes a read", "internal/orderer/late_members.go", " || source.HoldsVersions()", " || source.GetRules().HasVersionHolds"},
 		mutation{"Hold: keeps the earliest position", "internal/executor/apply/horizon.go", " || header.HoldsVersions()", ""},
 		mutation{"Hold: ends only with every cluster", "internal/orderer/version_hold.go", "<= 2*h.log.directory.OrdererFaults", "== 0"},
 		mutation{"Membership: no later batch for a former member", "internal/orderer/mempool/fetch_server.go", "if isFormerMember && !slices", "if false && !slices"},
 		mutation{"Membership: no unordered batch for a former member", "internal/orderer/mempool/fetch_server.go", "if isFormerMember {", "if false {"},
-		disable("Membership: dependents close first", ordererFile, "!l.frontiers.IsClosureUsable(dependent.ID)"),
+		mutation{"Membership: dependents close first", ordererFile, "return l.frontiers.IsClosureUsable(dependent.ID)", "return true"},
 	)
 }

@@ -23,6 +23,8 @@ type MembershipOptions struct {
 	// OmittedMembers names the companies that have no part in the change. IsAlone omits all others.
 	OmittedMembers []string
 	IsAlone        bool
+	// OtherCollections are closed in the same step, without the same members.
+	OtherCollections []string
 	// AddedMember excludes OmittedMembers.
 	AddedMember string
 	// IsCheckOnly leaves the directory unchanged.
@@ -108,11 +110,33 @@ func (d *Directory) planMembershipChange(options MembershipOptions, closes bool)
 // CloseCollection approves that the collection takes no further write. A repetition may omit further members.
 func (d *Directory) CloseCollection(options MembershipOptions) (MembershipPlan, error) {
 	plan, err := d.planMembershipChange(options, true)
+	if err != nil {
+		return plan, err
+	}
+	directory, collections := plan.member.Directory, []*ledger.Collection{plan.collection}
+	for _, name := range options.OtherCollections {
+		other := directory.FindCollection(directory.ComputeCollectionID(name))
+		if other == nil {
+			return plan, fmt.Errorf("company %q has no collection %.80q", d.getName(), name)
+		}
+		if !slices.Contains(collections, other) {
+			collections = append(collections, other)
+		}
+	}
+	var omitted []ledger.CompanyID
+	for _, company := range directory.Companies {
+		if options.IsAlone && company.ID != d.company.GetID() || slices.Contains(options.OmittedMembers, company.Name) {
+			omitted = append(omitted, company.ID)
+		}
+	}
+	closures, err := plan.member.BuildClosures(collections, omitted)
 	if err != nil || options.IsCheckOnly {
 		return plan, err
 	}
-	if err := d.ApproveChanges(plan.change.EncodeChange(plan.collection.ID, nil)); err != nil {
-		return plan, err
+	for index, closure := range closures {
+		if err := d.ApproveChanges(closure.EncodeChange(collections[index].ID, nil)); err != nil {
+			return plan, err
+		}
 	}
 	return plan, d.saveState()
 }

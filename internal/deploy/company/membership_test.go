@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/specfile"
@@ -54,6 +55,49 @@ func TestInvalidChangeOfMembershipApprovesNothing(t *testing.T) {
 	}
 	c = startFormat2Ceremony(t)
 	c.requireError(c.closeCollection("all"), "must first approve format 3")
+}
+
+func TestClosureIncludesOtherCollections(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	closeWithOthers := func(names ...string) error {
+		return c.runStep("a", func(d *Directory) error {
+			_, err := d.CloseCollection(MembershipOptions{Collection: "a+b", IsAlone: true, OtherCollections: names})
+			return err
+		})
+	}
+	c.requireError(closeWithOthers("all", "x"), `has no collection "x"`)
+	c.requireError(closeWithOthers("all", "a"), "private collection")
+	refusedCount := len(c.listApprovedChanges("a"))
+	c.requireNoError(closeWithOthers("all"))
+	if approvedCount := len(c.listApprovedChanges("a")); refusedCount != 0 || approvedCount != 1 {
+		t.Errorf("all has %d approvals after the refusals and %d at the end, expected 0 and 1", refusedCount, approvedCount)
+	}
+}
+
+func TestHoldEndNeedsClosureAndKeepsTheRetention(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	retainAll := func(retention Retention) error {
+		return c.runStep("a", func(d *Directory) error {
+			_, err := d.Retain("all", retention)
+			return err
+		})
+	}
+	c.requireNoError(retainAll(Retention{Versions: new(time.Hour)}))
+	c.requireError(retainAll(Retention{EndsHold: true}), "needs a closed collection")
+	c.requireNoError(c.closeCollection("all"))
+	// The repetition approves nothing.
+	for range 2 {
+		c.requireNoError(retainAll(Retention{EndsHold: true}))
+	}
+	c.runSteps("a", func(d *Directory) error {
+		directory := require.Value(d.join()).Directory
+		if approved := directory.FindCollection(directory.ComputeCollectionID("all")).FindApprovedRetention(); approved.Revision != 2 || approved.Seconds != 3600 || !approved.EndsHold {
+			t.Errorf("the approved retention is %v, expected revision 2 with 3600 seconds and ends_hold", approved)
+		}
+		return nil
+	})
 }
 
 func TestRemovedMemberGetsNoLaterKey(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -20,6 +21,8 @@ type Retention struct {
 	Purgers []string
 	// AllowsProtectedPurges accepts that new Purgers can delete protected records while the collection is in format 3.
 	AllowsProtectedPurges bool
+	// EndsHold lets a closed copy delete the versions that it has kept for a collection which the company had yet to start.
+	EndsHold bool
 	// Revision must be equal at all members. Zero means the one after the company's last.
 	Revision uint32
 }
@@ -82,6 +85,11 @@ func (d *Directory) Retain(name string, retention Retention) (revision uint32, _
 			return 0, err
 		}
 	}
+	if retention.EndsHold {
+		if versions, err = buildHoldEnd(collection, versions); err != nil {
+			return 0, err
+		}
+	}
 	if len(versions.GetPurgingCompanies()) > 0 && log.GetSeconds() == 0 {
 		return 0, errors.New("purging needs a finite retention of the log, which holds every value's ciphertext")
 	}
@@ -97,10 +105,25 @@ func (d *Directory) Retain(name string, retention Retention) (revision uint32, _
 	return versions.GetRevision(), d.saveState()
 }
 
+// buildHoldEnd returns the revision after versions, which may be nil, that ends the hold of a closed copy.
+func buildHoldEnd(collection *ledger.Collection, versions *wire.VersionRetention) (*wire.VersionRetention, error) {
+	// An added member may have approved no retention.
+	versions = cmp.Or(versions, ledger.NewGenesisHeader(collection).VersionRetention)
+	switch last := provision.FindLastMembershipChange(collection); {
+	case last == nil || !last.Closes:
+		return nil, fmt.Errorf("--end-hold needs a closed collection; a hold in %q ends once the late member starts or is removed", collection.Name)
+	case versions == nil || !collection.GetApprovedFormat().GetRules().HasVersionHolds:
+		return nil, fmt.Errorf("%q has no hold, which needs format 4 and a retention of versions", collection.Name)
+	case versions.EndsHold:
+		return versions, nil
+	}
+	return &wire.VersionRetention{Revision: versions.Revision + 1, Seconds: versions.Seconds, PurgingCompanies: versions.PurgingCompanies, EndsHold: true}, nil
+}
+
 // buildVersionRetention returns the last approved retention, which may be nil, if r repeats it.
 func (r Retention) buildVersionRetention(directory *ledger.Directory, collection *ledger.Collection) (*wire.VersionRetention, error) {
 	last := collection.FindApprovedRetention()
-	next := &wire.VersionRetention{Revision: cmp.Or(r.Revision, last.GetRevision()+1), Seconds: uint64(*r.Versions / time.Second)}
+	next := &wire.VersionRetention{Revision: cmp.Or(r.Revision, last.GetRevision()+1), Seconds: uint64(*r.Versions / time.Second), EndsHold: last.GetEndsHold()}
 	for _, name := range r.Purgers {
 		index := slices.IndexFunc(directory.Companies, func(company *ledger.Company) bool {
 			return company.Name == name && collection.HasRemainingMember(company.ID)

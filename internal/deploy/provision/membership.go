@@ -85,6 +85,33 @@ func (m *Member) checkDependentsClosed(collection *ledger.Collection, change *le
 	return nil
 }
 
+// ListOpenCycle returns the other collections whose closure must be approved with closure, since they and collection can read each other.
+func (m *Member) ListOpenCycle(collection *ledger.Collection, closure *ledger.MembershipChange) []*ledger.Collection {
+	_, cycle := consensus.ListDependentsToClose(m.Directory, collection, closure)
+	return slices.DeleteFunc(cycle, func(other *ledger.Collection) bool {
+		last := FindLastMembershipChange(other)
+		return other == collection || last != nil && last.Closes
+	})
+}
+
+// BuildClosures returns a closure without omitted for each of collections. It refuses a closure that would stay pending for another one.
+func (m *Member) BuildClosures(collections []*ledger.Collection, omitted []ledger.CompanyID) (closures []*ledger.MembershipChange, _ error) {
+	for _, collection := range collections {
+		closure, err := m.BuildMembershipChange(collection, omitted, true)
+		if err != nil {
+			return nil, err
+		}
+		for _, other := range m.ListOpenCycle(collection, closure) {
+			if !slices.Contains(collections, other) {
+				return nil, fmt.Errorf("%q cannot both leave collection %q and keep %q open, %w; they can read each other, so pass the second to --together",
+					m.Manifest.Name, collection.Name, other.Name, ErrOpenDependent)
+			}
+		}
+		closures = append(closures, closure)
+	}
+	return closures, nil
+}
+
 // ApproveRemoval is ApproveKeys for the key with which the approvers of removal continue the collection.
 func (m *Member) ApproveRemoval(env Environment, removal *ledger.MembershipChange, secret *wire.CollectionSecret) (*Member, error) {
 	return m.approveKeys(env, removal.EncodeChange, []*wire.CollectionSecret{secret})

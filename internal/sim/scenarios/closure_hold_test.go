@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +8,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // passClosedRetentions causes checkpoints in the copy of a closed collection at company, for several retentions.
@@ -24,7 +24,7 @@ func (s *scenario) passClosedRetentions(company ledger.CompanyID, collection *le
 }
 
 // all closes after orders has read it, and before d has joined orders. No other member can then ask d for a hold.
-func TestClosedCopyKeepsItsHoldForTheJoinWindow(t *testing.T) {
+func TestClosedCopyKeepsItsHoldUntilItsCompanyEndsIt(t *testing.T) {
 	s := startSingleNodeTiers(t, ledger.Format4, "a+b+c+d+e", "a+b+c")
 	s.SendObservers = nil
 	all, orders := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c")
@@ -37,6 +37,13 @@ func TestClosedCopyKeepsItsHoldForTheJoinWindow(t *testing.T) {
 	s.ChangeMembership(all, newClosure(1, 2, 3, 4, 5))
 	s.runUntil("the closure", func() bool { return s.getCommittedTip(all).IsClosed() })
 	s.runFor(5 * time.Second)
+	// No time ends the hold. The restart makes the orderer evaluate it at once.
+	s.setOrdererClocks(2 * ledger.JoinWindow)
+	s.stopCompany(4)
+	s.restartNodes()
+	s.runFor(20 * time.Second)
+	s.setOrdererClocks(0)
+	s.runFor(20 * time.Second)
 	s.passClosedRetentions(4, all)
 
 	s.requireNoError(joinCollection())
@@ -44,15 +51,13 @@ func TestClosedCopyKeepsItsHoldForTheJoinWindow(t *testing.T) {
 	s.requireNoError(s.GetOperator(4).ReissueProfiles())
 	s.requireApplied(s.submitAdd(4, orders, 0))
 
-	isHeld := func(n *sim.Node) bool {
-		return n.ID.Role() == ledger.RoleOrderer && !s.getStatus(n.ID, all).HoldEnd.IsZero()
-	}
-	s.requireTrue(len(s.ListNodes(isHeld)) == 5, "not every closed copy reports its hold")
-	for _, n := range s.Nodes {
-		n.Host.SetClockOffset(ledger.JoinWindow)
-	}
-	s.runFor(time.Hour + time.Minute)
-	s.requireTrue(!slices.ContainsFunc(s.Nodes, isHeld), "a hold has outlasted ledger.JoinWindow")
+	o, executor := s.GetOperator(4), ledger.ClusterID{Company: 4}.Executor(0)
+	position := s.getStatus(executor, all).Position
+	o.ApproveChanges(ledger.NewRetentionChange(all.ID, &wire.VersionRetention{Revision: 2, Seconds: 2, EndsHold: true}))
+	o.UpdateNodes(func(*sim.Node) bool { return true })
+	s.requireNoError(s.RunUntil(5*time.Minute, "the erasure", func() bool { return s.getStatus(executor, all).ErasedPosition >= position }))
+	isHeld := func(n *sim.Node) bool { return s.getStatus(n.ID, all).HasInheritedHold }
+	s.requireTrue(len(s.ListNodes(isHeld)) == 4, "the closed copies of the other four members do not all report their holds")
 }
 
 // The new seat has never heard from d. The hold is needless, but only delays the deletion in a collection of d until d returns.

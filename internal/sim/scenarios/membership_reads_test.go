@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -256,7 +257,7 @@ func TestRemovedMemberClosesCollectionsThatReadEachOther(t *testing.T) {
 	s.readIncrementCount(2, west)
 }
 
-func TestKnownBugRemovedMemberCannotCloseCollectionInCycleWithItsOwn(t *testing.T) {
+func TestClosureInCycleIsRefusedWithoutTheOtherCollection(t *testing.T) {
 	s := startSingleNodeTiers(t, ledger.Format4, "b+a+c", "b+a+d+e")
 	east, west := s.FindCollection("b+a+c"), s.FindCollection("b+a+d+e")
 	s.joinCollection(west, 3)
@@ -264,13 +265,17 @@ func TestKnownBugRemovedMemberCannotCloseCollectionInCycleWithItsOwn(t *testing.
 	s.joinCollection(east, 5)
 	s.approveDependencies(1, 2, 3, 4, 5)
 	s.removeAllBut(east, 1, 3, 4, 5)
-	s.closeAlone(2, east)
-	s.runFor(time.Minute)
-	var violation error
-	if status := s.getStatus(ledger.ClusterID{Company: 2}.Orderer(0), east); !status.IsClosed && !strings.Contains(status.WaitingFor, west.Name) {
-		violation = fmt.Errorf("the accepted closure is pending, and the status %q does not name the cause", status.WaitingFor)
-	}
-	require.ExpectFailure(t, violation, "does not name the cause")
+	member, others, orderer := s.GetOperator(2).Member, []ledger.CompanyID{1, 3, 4, 5}, ledger.ClusterID{Company: 2}.Orderer(0)
+	cycle := []*ledger.Collection{member.Directory.FindCollection(east.ID), member.Directory.FindCollection(west.ID)}
+	_, err := member.BuildClosures(cycle[:1], others)
+	s.requireTrue(errors.Is(err, provision.ErrOpenDependent) && strings.Contains(err.Error(), west.Name), "the closure of east alone gives %v", err)
+	closures := require.Value(member.BuildClosures(cycle, others))
+
+	// The command approves both at once. An orderer that has only the first approval names the second.
+	s.ChangeMembership(east, closures[0])
+	s.runUntil("a status that names west", func() bool { return strings.Contains(s.getStatus(orderer, east).WaitingFor, west.Name) })
+	s.ChangeMembership(west, closures[1])
+	s.runUntil("the closures", func() bool { return s.getStatus(orderer, east).IsClosed && s.getStatus(orderer, west).IsClosed })
 }
 
 // Each of d's two join blocks names a block of the other collection.

@@ -75,29 +75,68 @@ func (s *scenario) waitUntilJoinBlock(collection *ledger.Collection) {
 	s.runUntil("the join block", func() bool { return s.getCommittedTip(collection).GetLastAddedMember() != nil })
 }
 
+// startWithLateFounder starts the nodes, of which those of d lack a+b+c+d until the result is called.
+func (s *scenario) startWithLateFounder() (updateFounder func()) {
+	all, orders, late := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c+d"), s.GetOperator(4)
+	ordersAgreement := late.Member.GetAgreement(orders.ID)
+	setAgreements := func(agreements ...provision.Agreement) {
+		late.Member = require.Value(late.Member.Join(late.Environment, late.Member.EncodeOrdererDirectory().Companies, agreements))
+		late.UpdateNodes(func(*sim.Node) bool { return true })
+	}
+	setAgreements(late.Member.GetAgreement(all.ID))
+	s.runUntil("the configurations without orders", late.IsIdle)
+	// The transport drops the messages of an unknown collection.
+	s.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
+		n := s.GetNode(to)
+		return n != nil && n.Directory.FindCollection(ledger.CollectionID(message.Collection)) == nil
+	}
+	s.startNodes()
+	return func() { setAgreements(late.Member.GetAgreement(all.ID), ordersAgreement) }
+}
+
 func TestFounderThatUpdatesLateExecutesEveryRead(t *testing.T) {
 	runInFormats3And4(t, func(t *testing.T, format ledger.Format) {
 		t.Parallel()
 		topology := sim.NewTopology(1, 1, 0, 0, "a+b+c+d+e", "a+b+c+d")
 		topology.Format = format
 		s := newScenario(t, 0, topology)
-		all, orders, late := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c+d"), s.GetOperator(4)
-		ordersAgreement := late.Member.GetAgreement(orders.ID)
-		setAgreements := func(agreements ...provision.Agreement) {
-			late.Member = require.Value(late.Member.Join(late.Environment, late.Member.EncodeOrdererDirectory().Companies, agreements))
-			late.UpdateNodes(func(*sim.Node) bool { return true })
-		}
-		setAgreements(late.Member.GetAgreement(all.ID))
-		s.runUntil("the configurations without orders", late.IsIdle)
-		// The transport drops the messages of an unknown collection.
-		s.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
-			n := s.GetNode(to)
-			return n != nil && n.Directory.FindCollection(ledger.CollectionID(message.Collection)) == nil
-		}
-		s.startNodes()
+		all, orders, updateFounder := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c+d"), s.startWithLateFounder()
 		s.retainVersionsOf(all)
-		s.checkLateStart(all, orders, 4, func() { setAgreements(late.Member.GetAgreement(all.ID), ordersAgreement) })
+		s.checkLateStart(all, orders, 4, updateFounder)
 	})
+}
+
+// requireReadAfterHold loses the requests for a hold at first. A closure could then leave the late member's copy without one.
+func (s *scenario) requireReadAfterHold(all, dependent *ledger.Collection, makeMemberLate func()) {
+	isDropped := s.isDropped
+	s.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
+		return message.GetVersionHold() != nil || isDropped != nil && isDropped(to, message)
+	}
+	s.retainVersionsOf(all)
+	makeMemberLate()
+	read := s.submitCopy(1, dependent, all)
+	s.runFor(3 * time.Second)
+	s.requireTrue(!s.getCommittedTip(all).HoldsVersions(), "the hold has started without a request")
+	s.requireTrue(read.Receipt == nil, "the read was ordered before the hold")
+	s.isDropped = isDropped
+	s.requireApplied(read)
+}
+
+func TestReadWaitsForTheHoldOfAnAddedMember(t *testing.T) {
+	s := startSingleNodeTiers(t, ledger.Format4, "a+b+c+d+e", "a+b+c")
+	orders := s.FindCollection("a+b+c")
+	s.requireReadAfterHold(s.FindCollection("a+b+c+d+e"), orders, func() {
+		require.Value(s.ApproveAddition(orders, 4))
+		s.waitUntilJoinBlock(orders)
+	})
+}
+
+// The read is the collection's first transaction.
+func TestReadWaitsForTheHoldOfAFounder(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, sim.NewTopology(1, 0, 0, 0, "a+b+c+d+e", "a+b+c+d"))
+	s.startWithLateFounder()
+	s.requireReadAfterHold(s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c+d"), func() {})
 }
 
 func TestHoldNeedsMoreThanOneOrderersWord(t *testing.T) {

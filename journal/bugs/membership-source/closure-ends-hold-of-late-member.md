@@ -7,14 +7,21 @@
 **Cause.** After a closure each member has its own log, and ignores the others' requests. The late member does not know the dependent, so its copy ended the hold at once.
 The other members kept theirs until the late one started, although their copies no longer mattered to it.
 
-**Fix.** A hold that is active at the closure lasts for 30 days in every copy, which is as long as an export is available. No new hold starts in a closed copy.
+**Fix.** A hold that is active at the closure lasts in every copy until that copy's company approves its end, with `cordon collection retain --end-hold`. No new hold starts in a closed copy.
+Only the company knows whether it has a collection left to start.
 
-**Rejected.** Telling the late member that the hold is for it fails if it is offline until the closure. Accepting requests from former members lets one of them prevent erasure for good.
+**Failed attempt.** The hold first lasted for 30 days, as long as an export is available. A founder that started later, or a clock that was 30 days ahead, still lost the dependent, and every other member's erasure waited for those 30 days.
+The late member's orderers had also released the hold before the closure, and those messages still counted until their next ones.
+
+**Reads before the hold.** A read did not wait for the hold. If the dependency could not commit the hold and was then closed, the late member's copy had none. A voter that knows of a late member now orders no read before the hold.
+The request therefore starts as soon as the started members are a quorum, since the first block can be a read.
+
+**Rejected.** Telling the late member that the hold is for it fails if it is offline until the closure. Naming it in the log tells the other members who shares a collection. Accepting requests from former members lets one of them prevent erasure for good.
 Refusing the closure while a join is unfinished has no way forward if the addition is abandoned.
 
-**Cost.** Closing a collection during a hold delays its erasure by up to 30 days, also at the members that were not late. `cordon status` shows the date. A founder that starts a dependent later than that can still lose it.
+**Cost.** After a closure during a hold, each member runs one command before it erases again, and `cordon status` names it. While a member is late, reads of a dependency wait until that has committed the hold.
 
 **A needless hold.** A seat that moves during a partner's outage has never heard from that partner, and requests a hold. That is safe, delays deletion only in a collection of the absent member, as the log retention does,
 and ends with the outage. It is unchanged (`TestSeatMoveDuringAnOutageHoldsVersionsUntilItEnds`).
 
-**Test.** `TestClosedCopyKeepsItsHoldForTheJoinWindow`.
+**Tests.** `TestClosedCopyKeepsItsHoldUntilItsCompanyEndsIt`, `TestHoldEndNeedsClosureAndKeepsTheRetention`, `TestReadWaitsForTheHoldOfAnAddedMember` and `TestReadWaitsForTheHoldOfAFounder`.
