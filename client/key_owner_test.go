@@ -196,6 +196,9 @@ func TestWriteIsNotSentWhileItsKeyCannotBeChecked(t *testing.T) {
 	})
 }
 
+// keyCostPaymentCount is the number of payments that requireKeyCosts applies.
+const keyCostPaymentCount = 9
+
 // requireKeyCosts counts the positions that each kind of key takes, while shard 2 is silent.
 func (l *simulatedLedger) requireKeyCosts() {
 	l.t.Helper()
@@ -326,10 +329,12 @@ func TestSearchEndsWithTheOutcomesOfFormat2(t *testing.T) {
 		l.advanceLogTime(RetryWindow)
 		l.requireReuseRefused(l.openClient(), newPaymentCall(key, ""))
 		l.advanceLogTime(2 * time.Hour)
-		l.installPayer(0)
-		l.requireReuseRefused(l.openClient(), newPaymentCall(key, ""))
 		l.requirePaymentCount(1)
 		l.requireKeyCosts()
+		l.setExecutorsPaused(2, false)
+		l.installPayer(0)
+		l.requireReuseRefused(l.openClient(), newPaymentCall(key, ""))
+		l.requirePaymentCount(1 + keyCostPaymentCount)
 	})
 }
 

@@ -49,6 +49,21 @@ func TestChannelOmitsARemovedMember(t *testing.T) {
 	})
 }
 
+// The added member's executors lack the first source, so they cannot tell whether the upgrade has moved a call's keys.
+func TestMembersAgreeOnCallsOfAContractThatWasUpgradedBeforeAJoin(t *testing.T) {
+	t.Parallel()
+	runSupplyChain(t, ledger.CurrentFormat, 1, func(s *supplyChain) {
+		s.installContract(sourceName, s.lotsSource+s.lines[sourceName]+"def mark_keys(args): return [write(\"mark\")]\ndef mark(ctx, args): ctx.put_json(\"mark\", ctx.position)\n")
+		s.addMember(sourceName, hospitalID)
+		call := Transaction{Collection: sourceName, Operations: []Operation{Call("lots", "mark", nil)}}
+		position := require.Value(s.openCurrentClient(makerID).Submit(s.newContext(time.Minute), call)).ID.Position
+		read := Transaction{Collection: sourceName, Operations: []Operation{Get("mark")}}
+		if mark := require.Value(s.openCurrentClient(hospitalID).Submit(s.newContext(time.Minute), read)).Values[0]; string(mark.Data) != fmt.Sprint(position) {
+			s.t.Errorf("the added member has the record %q, expected the call's position %d", mark.Data, position)
+		}
+	})
+}
+
 func TestAddedMemberCallsAContractThatWasUpgradedBeforeItJoined(t *testing.T) {
 	t.Parallel()
 	runSupplyChain(t, ledger.Format3, 0, func(s *supplyChain) {

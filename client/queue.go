@@ -46,6 +46,8 @@ type batchKey struct {
 	sizeClass    int
 	// isKeyClaimed is submission.Draft.IsKeyClaimed. A claim sets it too, to share submissions with claimed transactions.
 	isKeyClaimed bool
+	// checkedShards is submission.Draft.CheckedShards. Only a retry has any.
+	checkedShards uint64
 	// extraSteps is submission.Draft.ExtraSteps.
 	extraSteps int
 	// A submission has one credential, and orderers reject all of it for one minimum position.

@@ -139,7 +139,7 @@ func (r *request) buildDraft(now time.Time) submission.Draft {
 		Transactions: make([]*contract.Transaction, len(r.calls)),
 		ResultBytes:  make([]int, len(r.calls)),
 	}
-	draft.FirstCredentialIndex = r.firstCredentialIndex
+	draft.FirstCredentialIndex, draft.CheckedShards = r.firstCredentialIndex, r.checkedShards
 	for index, pending := range r.calls {
 		draft.Transactions[index], draft.ResultBytes[index] = pending.getEncoding(), pending.reservedBytes
 	}
@@ -167,11 +167,19 @@ func (r *request) listMinimums() (minimums []*wire.MinimumPosition) {
 // were not executed for a reason that a new submission can remove.
 func (r *request) completeCalls(replies []submission.Receipt) {
 	var retries, immediateRetries []*call
+	var retriesByShards map[uint64][]*call
 	counts, extraSteps := r.retryCounts, r.extraSteps
 	for index, pending := range r.calls {
 		result := &replies[index].Result
 		if result.Verdict != wire.Verdict_VERDICT_NOT_EXECUTED {
 			pending.complete(&replies[index])
+			continue
+		}
+		if shards := r.checkedShards | result.RequiredShards; shards != r.checkedShards {
+			if retriesByShards == nil {
+				retriesByShards = map[uint64][]*call{}
+			}
+			retriesByShards[shards] = append(retriesByShards[shards], pending)
 			continue
 		}
 		if r.isKeyProbe {
@@ -215,6 +223,12 @@ func (r *request) completeCalls(replies []submission.Receipt) {
 		}
 	}
 	r.retryImmediately(immediateRetries)
+	for shards, calls := range retriesByShards {
+		// An upgrade has moved the keys of these calls, so they must also look for an outcome on other shards.
+		retry := r.renew(nil)
+		retry.isCrossShard, retry.checkedShards = true, shards
+		retry.retryImmediately(calls)
+	}
 	// Halving gets under a size budget, and the delay moves the retry to a later block.
 	for calls := range slices.Chunk(retries, min((len(r.calls)+1)/2, computeMaxCallCount(extraSteps))) {
 		retry := r.renew(calls)

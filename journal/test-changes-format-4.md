@@ -101,3 +101,13 @@ That a collection caused the failure in CI is an inference. A model-written revi
 
 A start now verifies the newest 128 MiB of the database, and so would find the damage that `TestScrubFindsDamageThatNothingReads` leaves to the scrub.
 That test's nodes start with a limit of zero, as if the damaged table were an older one of a large database. Its assertions are unchanged.
+
+## Calls whose keys have moved
+
+Format 4 makes such a call [check its earlier shard](bugs/retry-identity/modified-client-executes-call-again.md) for 25 hours, which three tests had ruled out.
+
+| Test | Change |
+|---|---|
+| `TestCallAppliesWhileTheOtherShardIsPaused` | It pauses the earlier shard after those 25 hours, and a third shard during them |
+| `TestSearchEndsWithTheOutcomesOfFormat2` | It counts the same positions before its upgrade, instead of after it |
+| `TestModifiedClientExecutesCallOncePerVersion` | It is now `TestModifiedClientExecutesCallOnceFromFormat4`, and requires one execution in format 4, and the former two in format 3 |

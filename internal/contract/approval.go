@@ -145,7 +145,9 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 	case isUnanimous:
 		next.installed = make(map[string]installedContract, len(contracts))
 		maps.Copy(next.installed, r.installed)
-		next.installContract(name, installedContract{GetInstalledVersion(entry).Number, program, env.Position})
+		previous := r.installed[name]
+		replaced := listReplacedVersions(entry, func(index int, _ *wire.ContractVersion) *script.Program { return previous.findLatestProgram(index) })
+		next.installContract(name, installedContract{GetInstalledVersion(entry).Number, program, env.Position, replaced})
 	}
 	return Effect{
 		Result:        buildApprovalResult(entry, env),

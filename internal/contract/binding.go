@@ -11,6 +11,7 @@ import (
 // ConfirmRefusal returns the result of t, which was refused before any of its operations ran.
 // Every call must name an installed version, and every key's collection must be in the block's vector.
 func (t *Transaction) ConfirmRefusal(env *Environment, refusal *wire.Result) *wire.Result {
+	env.hasUnconfirmedKeys = false
 	return env.confirmBindings(t.operations, refusal)
 }
 
@@ -31,7 +32,9 @@ func (env *Environment) confirmBindings(unconfirmed []*wire.Operation, refusal *
 			if env.Steps < script.MaxSteps {
 				return buildStepShortage()
 			}
-			return refusal // No submission has more steps, and an unmodified client needs its final refusal.
+			// No submission has more steps, and an unmodified client needs its final refusal.
+			env.hasUnconfirmedKeys = true
+			return refusal
 		}
 		records := callRecords{call: call, registry: env.Registry, program: program, values: make([]*wire.Value, len(call.Keys))}
 		if failure != nil || records.BindKeys(keys) != nil {

@@ -41,6 +41,8 @@ type Environment struct {
 	RemovedMembers []uint32
 	// AddedMembers are the members that the descriptor lacks.
 	AddedMembers []*wire.NamedMember
+	// JoinPosition is that of the last join block, or zero.
+	JoinPosition uint64
 	// Caller is the credential that signed. Only a metered transaction uses it.
 	Caller      *wire.Credential
 	CallerRoles []string
@@ -54,6 +56,8 @@ type Environment struct {
 	// The other fields are scratch space.
 	// nextRegistry is nil unless the transaction has recorded a departure.
 	nextRegistry *Registry
+	// hasUnconfirmedKeys is set if the transaction was refused, and had no steps left for the key function of a call.
+	hasUnconfirmedKeys bool
 	// settledID is the ID of the message whose verdict a handler is applying to a closed copy, or nil.
 	settledID   []byte
 	callRecords callRecords
@@ -74,7 +78,7 @@ func (t *Transaction) ComputeEffect(env *Environment, values []*wire.Value) (eff
 // wrote, in the order of Keys. The outputs may alias each other, values and
 // Encoded, and must not be modified. The list of writes is valid until the next use of env.
 func (t *Transaction) Execute(env *Environment, values []*wire.Value) (*wire.Result, []Write) {
-	env.UsedSteps, env.nextRegistry = 0, nil
+	env.UsedSteps, env.nextRegistry, env.hasUnconfirmedKeys = 0, nil, false
 	if t.hasCall {
 		if refusal := t.CheckVersions(env); refusal != nil {
 			return refusal, nil

@@ -62,11 +62,6 @@ func parseTransaction(encoded, knownFields []byte) (*Transaction, error) {
 	transaction.Approval, transaction.Inspection, transaction.Query = body.Approval, body.Inspection, body.Query
 	transaction.operations, transaction.FenceShard = body.Operations, body.FenceShard
 	transaction.Keys, transaction.references = transaction.inline.keys[:0], transaction.inline.references[:0]
-	capacity := min(countKeyReferences(body.Operations), MaxKeyReferences)
-	if capacity > len(transaction.inline.keys) {
-		transaction.Keys = make([]Key, 0, min(capacity, ledger.MaxKeysPerTransaction))
-		transaction.references = make([]uint16, 0, capacity)
-	}
 	if body.Revocation != nil {
 		var err error
 		if transaction.Revocation, err = ParseRevocation(body.Revocation); err != nil {
@@ -76,19 +71,28 @@ func parseTransaction(encoded, knownFields []byte) (*Transaction, error) {
 	if err := transaction.checkKind(); err != nil {
 		return nil, err
 	}
-	if capacity > maxLinearSearchKeys {
-		transaction.keyIndexes = newKeyTable(capacity)
-	}
-	for index, operation := range body.Operations {
-		if err := transaction.declareOperation(operation); err != nil {
-			return nil, fmt.Errorf("operation %d: %w", index, err)
-		}
-	}
-	transaction.keyIndexes = nil
-	if err := CheckTotalKeyBytes(transaction.countKeyBytes()); err != nil {
+	if err := transaction.declareOperations(body.Operations); err != nil {
 		return nil, err
 	}
 	return transaction, nil
+}
+
+// declareOperations validates operations and declares their keys. If there are any, t must have no keys yet.
+func (t *Transaction) declareOperations(operations []*wire.Operation) error {
+	capacity := min(countKeyReferences(operations), MaxKeyReferences)
+	if capacity > len(t.inline.keys) {
+		t.Keys, t.references = make([]Key, 0, min(capacity, ledger.MaxKeysPerTransaction)), make([]uint16, 0, capacity)
+	}
+	if capacity > maxLinearSearchKeys {
+		t.keyIndexes = newKeyTable(capacity)
+	}
+	for index, operation := range operations {
+		if err := t.declareOperation(operation); err != nil {
+			return fmt.Errorf("operation %d: %w", index, err)
+		}
+	}
+	t.keyIndexes = nil
+	return CheckTotalKeyBytes(t.countKeyBytes())
 }
 
 // CheckTotalKeyBytes takes the size of a transaction's distinct keys.

@@ -2,6 +2,7 @@ package contract
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -69,6 +70,7 @@ type installedContract struct {
 	program *script.Program
 	// position is that of the installation.
 	position uint64
+	replaced []replacedVersion
 }
 
 type protectedPrefix struct {
@@ -101,19 +103,32 @@ func (r *Registry) Reload(load LoadFunc) (*Registry, error) {
 		}
 		current := r.installed[entry.Name]
 		if current.version != version.Number {
-			source, _, err := load(buildSourceKey(version.SourceDigest))
-			if err != nil {
+			if current, err = loadContract(entry, load); err != nil {
 				return nil, err
 			}
-			program, failure := CompileInstalled(entry.Name, version, source)
-			if digest := sha256.Sum256(source); failure != nil || !bytes.Equal(digest[:], version.SourceDigest) {
-				return nil, fmt.Errorf("the source of the contract installed at position %d is damaged or does not compile", version.Position)
-			}
-			current = installedContract{version.Number, program, version.Position}
 		}
 		loaded.installContract(entry.Name, current)
 	}
 	return loaded, nil
+}
+
+// loadContract compiles the installed version of entry, and its latest replaced ones.
+func loadContract(entry *wire.ContractEntry, load LoadFunc) (_ installedContract, err error) {
+	installed := GetInstalledVersion(entry)
+	loadProgram := func(_ int, version *wire.ContractVersion) *script.Program {
+		source, exists, loadErr := load(buildSourceKey(version.SourceDigest))
+		// An added member lacks the sources that were replaced before it joined.
+		if err = cmp.Or(err, loadErr); err != nil || !exists && version != installed {
+			return nil
+		}
+		program, failure := CompileInstalled(entry.Name, version, source)
+		if digest := sha256.Sum256(source); failure != nil || !bytes.Equal(digest[:], version.SourceDigest) {
+			err = fmt.Errorf("the source of the contract installed at position %d is damaged or does not compile", version.Position)
+		}
+		return program
+	}
+	contract := installedContract{installed.Number, loadProgram(0, installed), installed.Position, listReplacedVersions(entry, loadProgram)}
+	return contract, err
 }
 
 // GetInstalledVersion returns nil if no version of entry is installed.

@@ -93,6 +93,8 @@ type Rules struct {
 	ChecksVersionsFirst bool
 	// ConfirmsBindings: a refusal is provisional if a call names a future version, or other keys than its contract declares.
 	ConfirmsBindings bool
+	// ChecksOtherEncodings: a call's result is recorded only if it has checked each shard on which another encoding may have an outcome.
+	ChecksOtherEncodings bool
 	// KeepsPrunedStatus: an outcome keeps its verdict and its reason after the earliest position has passed it.
 	KeepsPrunedStatus bool
 	// CopiesNoErasableValues: no repetition stages a purged value, and an extended outcome from before the earliest position loses its result.

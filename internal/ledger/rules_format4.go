@@ -20,6 +20,7 @@ func buildFormat4Rules() Rules {
 	// Outcomes and retries.
 	rules.ChecksVersionsFirst = true
 	rules.ConfirmsBindings = true
+	rules.ChecksOtherEncodings = true
 	rules.KeepsPrunedStatus = true
 	rules.CopiesNoErasableValues = true
 

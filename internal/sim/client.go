@@ -271,7 +271,10 @@ func (c *Client) handleReceipt(r *request, t *Transaction, receipt *submission.R
 		w.Counters["client/not executed: "+receipt.Result.Reason.String()]++
 		r.sealed = nil
 		c.clockEras[r.collection.ID] = max(c.clockEras[r.collection.ID], receipt.Result.ClockEra)
-		if receipt.Result.Reason == wire.Reason_REASON_CLIENT_TOO_OLD {
+		if shards := receipt.Result.RequiredShards; shards != 0 {
+			w.Counters["client/required shards"]++
+			r.draft.IsCrossShard, r.draft.CheckedShards = true, r.draft.CheckedShards|shards
+		} else if receipt.Result.Reason == wire.Reason_REASON_CLIENT_TOO_OLD {
 			c.formats[r.collection.ID] = ledger.CurrentFormat.GetRules().MinClientFormat
 		}
 	case t.Receipt == nil && t.onReceipt != nil:

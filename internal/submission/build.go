@@ -17,12 +17,9 @@ import (
 // one submission, beside the envelope, the encapsulations, the certification and the framing.
 const MaxPayloadBytes = ledger.MaxSubmissionBytes - 32<<10
 
-// keyClaimedPrefix begins the CertifiedRequest of a Draft with IsKeyClaimed. It is field 5 with the varint 1.
-const keyClaimedPrefix = "\x28\x01"
-
 // Draft is the content of a submission.
 type Draft struct {
-	// Cluster replies. Its shard and IsCrossShard must be every transaction's Locate.
+	// Cluster replies. Its shard and IsCrossShard must be every transaction's Locate, except that another shard in CheckedShards needs IsCrossShard.
 	Cluster      ledger.ClusterID
 	IsCrossShard bool
 	// Now selects the credential. Expiry is rounded down to seconds.
@@ -40,6 +37,8 @@ type Draft struct {
 	ExtraSteps int
 	// IsKeyClaimed states that the shard of each transaction's idempotency key has granted a claim for it.
 	IsKeyClaimed bool
+	// CheckedShards has a bit for each further shard on which the calls that write check and store their outcomes, from format 4 on.
+	CheckedShards uint64
 	// Only Encoded and Digest reach the submission.
 	Transactions []*contract.Transaction
 	// ResultBytes reserves the size of each transaction's result, as ComputeRequiredBytes counts it.
@@ -93,10 +92,7 @@ func (i *Identity) Seal(session *Session, draft *Draft) (*Sealed, error) {
 	}
 	buffers, size := sealingBufferPool.Get().(*sealingBuffers), request.SizeVT()
 	defer sealingBufferPool.Put(buffers)
-	prefix := buffers.plaintext[:0]
-	if draft.IsKeyClaimed {
-		prefix = append(prefix, keyClaimedPrefix...)
-	}
+	prefix := draft.appendStatements(buffers.plaintext[:0])
 	buffers.plaintext = slices.Grow(prefix, size)[:len(prefix)+size]
 	// Unlike wire.AppendEncoded, a direct call leaves the message on the stack.
 	if _, err := request.MarshalToSizedBufferVT(buffers.plaintext[len(prefix):]); err != nil {

@@ -28,6 +28,7 @@ type Opened struct {
 	isAuthentic, hasWrongKeyEpoch bool
 	clientFormat                  ledger.Format
 	isFeedQuery                   bool
+	checkedShards                 uint64
 
 	opener *Opener
 	id     ledger.SubmissionID
@@ -183,7 +184,9 @@ func (o *Opened) Admit(index int, header *ledger.Header) wire.Reason {
 	case transaction.Revocation != nil && !IsRevocationBy(o.opener.directory.FindCompany(ledger.CompanyID(envelope.Company)), transaction.Revocation):
 		return wire.Reason_REASON_UNAUTHORIZED
 	}
-	if shard, isCrossShard := transaction.Locate(o.opener.directory.ShardCount); shard != int(envelope.Shard) || isCrossShard != envelope.CrossShard {
+	shard, isCrossShard := transaction.Locate(o.opener.directory.ShardCount)
+	isCrossShard = isCrossShard || o.GetCheckedShards(index, header.GetRules())&^(1<<shard) != 0
+	if shard != int(envelope.Shard) || isCrossShard != envelope.CrossShard {
 		return wire.Reason_REASON_MISPLACED
 	}
 	return checkDependencyReads(transaction, envelope, header)

@@ -165,7 +165,8 @@ func (o *Opener) parseRequest(opened *Opened, plaintext []byte, buffer *requestB
 		return
 	}
 	opened.certification, opened.isAuthentic = verified, true
-	opened.IsExpensive, opened.IsKeyClaimed = request.Expensive, bytes.HasPrefix(plaintext, []byte(keyClaimedPrefix))
+	opened.IsExpensive = request.Expensive
+	opened.parseStatements(plaintext)
 	for index, encoded := range opened.encodedTransactions {
 		opened.Transactions[index], _ = contract.Parse(encoded) // A malformed transaction stays nil.
 	}

@@ -60,7 +60,7 @@ func (o *Opener) NewReplySealer(header *ledger.Header) *ReplySealer {
 
 // SealReply returns the encoded Reply to the transaction at index in opened, whose log position
 // is position. An empty outcome.TransactionDigest means that transaction's. Of a NOT_EXECUTED outcome
-// only the reason is used. A result that exceeds its reservation is replaced by its size.
+// only the reason and what a retry requires are used. A result that exceeds its reservation is replaced by its size.
 func (s *ReplySealer) SealReply(opened *Opened, index int, position uint64, outcome *wire.Outcome) []byte {
 	return s.AppendReply(nil, opened, index, position, outcome)
 }
@@ -123,7 +123,7 @@ func (s *ReplySealer) AppendReply(buffer []byte, opened *Opened, index int, posi
 func (o *Opened) FindReplacement(index int, result *wire.Result) *wire.Result {
 	const notExecuted = wire.Verdict_VERDICT_NOT_EXECUTED
 	if result.GetVerdict() == notExecuted {
-		return &wire.Result{Verdict: notExecuted, Reason: result.Reason, RequiredBytes: result.RequiredBytes}
+		return &wire.Result{Verdict: notExecuted, Reason: result.Reason, RequiredBytes: result.RequiredBytes, RequiredShards: result.RequiredShards}
 	}
 	if requiredBytes := ComputeRequiredBytes(result); requiredBytes > o.GetReservedBytes(index) {
 		return &wire.Result{Verdict: notExecuted, Reason: wire.Reason_REASON_RESERVATION_EXCEEDED, RequiredBytes: uint32(requiredBytes)}

@@ -122,7 +122,7 @@ const (
 	// A StagedTransaction cannot execute. Its client submits the complete Transaction.
 	Reason_REASON_VALUES_NOT_STAGED Reason = 47
 	// Since format 3: the copy was built for an earlier format than its block's. A client of v0.2.0 prints only the
-	// number, which is that of the HTTP status Upgrade Required.
+	// number, which is that of the HTTP status Upgrade Required. Since format 4, also: its request lacks Result.required_shards.
 	Reason_REASON_CLIENT_TOO_OLD Reason = 426
 	// Since format 3: the transaction may execute only after a KeyClaim, and its request states none.
 	Reason_REASON_KEY_NOT_CLAIMED Reason = 40
@@ -343,10 +343,12 @@ type Result struct {
 	// Since format 2: the refusal holds only for the contract versions that this copy names. It is not recorded and has
 	// no proof, since the transaction may have executed, or may still, under other versions.
 	Provisional bool `protobuf:"varint,15,opt,name=provisional,proto3" json:"provisional,omitempty"`
-	// With REASON_HISTORY_PRUNED, the earliest position that can be read.
+	// In the refusal of a query with REASON_HISTORY_PRUNED, the earliest position that can be read.
 	EarliestPosition uint64 `protobuf:"varint,20,opt,name=earliest_position,json=earliestPosition,proto3" json:"earliest_position,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Since format 4, with REASON_CLIENT_TOO_OLD: the shards on which the request must check for an outcome, one bit for each.
+	RequiredShards uint64 `protobuf:"varint,21,opt,name=required_shards,json=requiredShards,proto3" json:"required_shards,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -459,6 +461,13 @@ func (x *Result) GetProvisional() bool {
 func (x *Result) GetEarliestPosition() uint64 {
 	if x != nil {
 		return x.EarliestPosition
+	}
+	return 0
+}
+
+func (x *Result) GetRequiredShards() uint64 {
+	if x != nil {
+		return x.RequiredShards
 	}
 	return 0
 }
@@ -1121,7 +1130,7 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"ciphertext\x12\x1b\n" +
 	"\tkey_epoch\x18\x04 \x01(\rR\bkeyEpoch\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x05 \x01(\fR\tpublicKey\"\xdf\x03\n" +
+	"public_key\x18\x05 \x01(\fR\tpublicKey\"\x88\x04\n" +
 	"\x06Result\x12,\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x12.cordon.v1.VerdictR\averdict\x12)\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x11.cordon.v1.ReasonR\x06reason\x12'\n" +
@@ -1136,7 +1145,8 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"client_key\x18\t \x01(\fR\tclientKey\x12\x1b\n" +
 	"\tclock_era\x18\x0e \x01(\rR\bclockEra\x12 \n" +
 	"\vprovisional\x18\x0f \x01(\bR\vprovisional\x12+\n" +
-	"\x11earliest_position\x18\x14 \x01(\x04R\x10earliestPosition\";\n" +
+	"\x11earliest_position\x18\x14 \x01(\x04R\x10earliestPosition\x12'\n" +
+	"\x0frequired_shards\x18\x15 \x01(\x04R\x0erequiredShards\";\n" +
 	"\tKeyHolder\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\x04R\x06shards\"\xe2\x03\n" +

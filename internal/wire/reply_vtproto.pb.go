@@ -114,6 +114,13 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequiredShards != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredShards))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.EarliestPosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarliestPosition))
 		i--
@@ -902,6 +909,9 @@ func (m *Result) SizeVT() (n int) {
 	if m.EarliestPosition != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarliestPosition))
 	}
+	if m.RequiredShards != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredShards))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1678,6 +1688,25 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarliestPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredShards", wireType)
+			}
+			m.RequiredShards = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredShards |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4139,6 +4168,25 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarliestPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredShards", wireType)
+			}
+			m.RequiredShards = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredShards |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

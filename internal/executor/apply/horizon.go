@@ -55,9 +55,8 @@ func (r *Run) advanceHorizon() {
 // hidePrunedAnswer replaces the answer to a retry whose first execution precedes the horizon. A base keeps
 // neither its result nor its dependency vector.
 func (r *Run) hidePrunedAnswer(answer *Answer) {
-	if earliestPosition := r.GetEarliest().GetPosition(); answer.Position != 0 && answer.Position <= earliestPosition {
+	if answer.Position != 0 && answer.Position <= r.GetEarliest().GetPosition() {
 		*answer = buildNotExecuted(answer.Transaction, wire.Reason_REASON_HISTORY_PRUNED)
-		answer.Result.EarliestPosition = earliestPosition
 	}
 }
 

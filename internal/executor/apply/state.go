@@ -119,6 +119,7 @@ func (s *State) RunShardSection(planned *plan.Block, unstored []*Run) (*Run, err
 		LogTimeOffsetNs: header.LogTimeOffsetNs,
 		Registry:        s.registry,
 		AddedMembers:    s.directory.ListAddedMembers(header),
+		JoinPosition:    parent.joinPosition,
 		RemovedMembers:  header.Membership.GetRemovedMembers(),
 	}}
 	r.reserveMemory()

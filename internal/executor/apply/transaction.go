@@ -117,6 +117,9 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 	case t.Body.IsReadOnly():
 		r.setReadMarker(s, t)
 	default:
+		if replacement := r.checkOtherEncodings(t); replacement != nil {
+			return Answer{Transaction: t, Result: replacement}, nil
+		}
 		encodedOutcome := r.encodeOutcome(t, effect.Result)
 		// The charge omits staged values, which only some shards have. The plan bounds those.
 		if !r.takeWriteBytes(s, t, countWrittenBytes(s, t, &effect, encodedOutcome)) {

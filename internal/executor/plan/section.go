@@ -77,7 +77,8 @@ func (s *Section) declareKeys(b *Block, meteredCount int) {
 			t.storedShards, t.checkedShards = 1<<t.getHomeShard(), 1<<t.getHomeShard()
 			if s.IsCross && s.rules.HasOutcomeCopies && !t.Body.IsReadOnly() {
 				stored, checked := t.Body.ComputeOutcomeShards(b.ShardCount)
-				t.storedShards, t.checkedShards = ShardSet(stored), ShardSet(checked)
+				requested := t.Opened.GetCheckedShards(t.Index, s.rules)
+				t.storedShards, t.checkedShards = ShardSet(stored|requested), ShardSet(checked|requested)
 			}
 			outcomeCount := bits.OnesCount64(uint64(t.storedShards))
 			keyCount, systemKeyCount = keyCount+len(t.Body.Keys), systemKeyCount+outcomeCount+len(t.StagedParts)

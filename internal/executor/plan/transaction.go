@@ -61,7 +61,7 @@ type Transaction struct {
 	IsOutsideCommonSlice bool
 
 	repeatKey *repeatKey
-	// storedShards and checkedShards are the result of contract.Transaction.ComputeOutcomeShards.
+	// storedShards and checkedShards are the result of contract.Transaction.ComputeOutcomeShards, with the shards that the request names.
 	storedShards, checkedShards ShardSet
 }
 
@@ -71,6 +71,11 @@ func (t *Transaction) IsAdmitted() bool { return t.Rejection == wire.Reason_REAS
 // ChecksKeyShard reports whether an admitted transaction that is not read-only checks the shard of its idempotency key.
 func (t *Transaction) ChecksKeyShard(shardCount int) bool {
 	return t.checkedShards.HasShard(t.repeatKey.shardHash.GetShard(shardCount))
+}
+
+// GetUncheckedShards returns the shards whose outcome records an admitted transaction does not check.
+func (t *Transaction) GetUncheckedShards(shardCount int) ShardSet {
+	return (1<<shardCount - 1) &^ t.checkedShards
 }
 
 // getHomeShard returns the shard that replies. Admission requires that it has all keys of a single-shard transaction.

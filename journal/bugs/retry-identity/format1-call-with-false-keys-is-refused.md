@@ -14,7 +14,8 @@ Every client since v0.2.0 treats that as no outcome. Earlier formats [withhold t
 
 **Cost.** A refused transaction spends the steps of the key functions that had not run.
 
-**Limits.** If the transaction has used the most steps that any can have, the refusal stays final without the check, since an unmodified client needs one for an endless call. Its proof shows no request.
+**The remainder.** A transaction that had used the most steps that any can have kept its final refusal without the check, since an unmodified client needs one for an endless call. It now gets that refusal only
+after it has [checked every shard](modified-client-executes-call-again.md) for an outcome. If it declares no write, it is a read: nothing is recorded, and its proof shows no request.
 `idempotency_key_reused` stays final too: it needs another use of the key on that shard, which is [a false claim](modified-client-executes-call-again.md).
 
-**Tests.** `TestFalseBindingOfAppliedFormat1CallGetsNoFinalRefusal`, `TestModifiedClientExecutesCallOncePerVersion`.
+**Tests.** `TestFalseBindingOfAppliedFormat1CallGetsNoFinalRefusal`, `TestModifiedClientExecutesCallOnceFromFormat4`, `TestFalseKeysAfterEndlessCallGetNoFinalRefusalOfAppliedTransaction`.
