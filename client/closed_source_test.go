@@ -2,11 +2,15 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
 	"pinegate.example/cordon/internal/channel"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 )
 
@@ -94,4 +98,50 @@ func checkReturnThroughAnotherSigner(t *testing.T, departs bool) {
 			s.t.Errorf("after %d verdicts, the lot is %s upstream", importedCount, status)
 		}
 	}, upstreamName)
+}
+
+// Each signer of the return has approved another version in its copy. Their handlers agree only on the second attempt.
+func TestClosedSourceReturnsGoodsAfterItsCopiesHaveSentDifferentData(t *testing.T) {
+	t.Parallel()
+	runSupplyChain(t, ledger.CurrentFormat, 1, func(s *supplyChain) {
+		s.rejectLots()
+		signers := s.members[sourceName]
+		var keyFiles [][]byte
+		for _, company := range signers[1:] {
+			keyFiles = append(keyFiles, require.Value(protojson.Marshal(s.companyClients[company].engine.profile.Directory)))
+		}
+		lines := require.Value(s.companyClients[makerID].CreateChannel("return", ChannelEnd{sourceName, "lots"}, ChannelEnd{sharedName, "lots"}, keyFiles...))
+		s.installContract(sharedName, s.lotsSource+lines[1])
+		s.installContract(sourceName, s.lotsSource+s.lines[sourceName]+lines[0])
+		shipment := s.shipLot("bad")
+		s.closeCollection(sourceName, signers...)
+		for _, company := range signers {
+			source := strings.NewReplacer(
+				settleKeysHeader, settleKeysHeader+`send("return", verdict["name"]), `,
+				settleHeader, fmt.Sprintf(settleHeader+`    if not verdict["accepted"]:
+        ctx.send("return", verdict["name"], {"lot": verdict["name"], "doses": %d if verdict["channel"] == "resale" else 1})
+        return
+`, company)).Replace(s.lotsSource) + s.lines[sourceName] + lines[0]
+			require.Value(s.companyClients[company].ApproveContract(s.newContext(time.Minute), sourceName, Contract{Name: "lots", Source: []byte(source)}))
+		}
+		s.requireDelivery(shipment, MessagePending, ErrVerdictNeedsPartner)
+		for verdict, err := range s.companyClients[signerID].ExportVerdicts(s.newContext(time.Minute), sourceName) {
+			require.NoError(s.t, err)
+			for _, company := range signers {
+				require.Value(s.companyClients[company].ImportVerdict(s.newContext(time.Minute), verdict))
+			}
+		}
+		// The rounds end with the rejection, the second attempt's acceptance, and its verdict in every copy.
+		for range 3 {
+			for _, company := range signers {
+				s.companyClients[company].Relay(s.newContext(2*time.Second), func(Message, error) {})
+			}
+		}
+		for _, company := range signers {
+			s.requireLot(company, "bad", "gone absent")
+		}
+		if status := s.getLotStatus(hospitalID, sharedName, "bad"); status != "here" {
+			s.t.Errorf("the returned lot is %s", status)
+		}
+	})
 }

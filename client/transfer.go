@@ -131,12 +131,13 @@ func (t *transfer) deliverToDestination(ctx context.Context, source, destination
 		}
 	}
 	delivery := &wire.MessageDelivery{Address: destination.GetAddress(), Nonce: sent.record.Nonce, Data: sent.record.Data, Attestation: sent.attestation}
-	record, err := c.submitDelivery(ctx, destination, delivery, nil)
+	declaresNonce := channel.IsFollowUpNonce(delivery.Nonce) && destination.target.getFormat().GetRules().DecidesFollowUpsOnce
+	record, err := c.submitDelivery(ctx, destination, delivery, &wire.DeliveryOptions{DeclaresNonce: declaresNonce})
 	// A text that the handler has computed is only in the result of the delivery that ran it.
 	t.deliveredReason = cmp.Or(t.deliveredReason, record.GetRejectionReason())
 	if err != nil && getRefusalReason(err) != ReasonCollectionClosed && ctx.Err() == nil {
 		// The handler may declare a dependency or a channel that is no longer usable. An open destination refuses this second form.
-		_, secondErr := c.submitDelivery(ctx, destination, delivery, &wire.DeliveryOptions{OmitsHandlerKeys: true})
+		_, secondErr := c.submitDelivery(ctx, destination, delivery, &wire.DeliveryOptions{DeclaresNonce: declaresNonce, OmitsHandlerKeys: true})
 		if secondErr == nil || getRefusalReason(secondErr) == ReasonCollectionClosed {
 			err = secondErr
 		}

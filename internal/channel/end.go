@@ -119,6 +119,11 @@ func (e *End) IsPeerOf(other *End) bool {
 	return e.id == other.id && bytes.Equal(e.key.PeerAddress, other.key.Address)
 }
 
+// IsSameEnd reports whether other has the declaration of e, except for its name.
+func (e *End) IsSameEnd(other *End) bool {
+	return slices.Equal(e.Signers, other.Signers) && bytes.Equal(wire.Encode(e.key), wire.Encode(other.key))
+}
+
 // HasKeysOf reports whether signer is one of e's, with these keys.
 func (e *End) HasKeysOf(signer Signer) bool {
 	index := slices.Index(e.Signers, signer.Name)

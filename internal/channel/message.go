@@ -24,6 +24,7 @@ const (
 	// OutboxPrefix is that of the messages that a collection has sent, and whose verdict it has not applied.
 	OutboxPrefix = KeyPrefix + "o"
 	inboxPrefix  = KeyPrefix + "i"
+	noncePrefix  = KeyPrefix + "n"
 )
 
 // IsRecordKey reports whether key, or every key with that prefix, is a message record's.
@@ -71,14 +72,29 @@ func BuildGenerationKey(company ledger.CompanyID, shard uint32) []byte {
 // BuildMessage returns the record of a message that e sends at position. No name is open twice at one position, so the
 // nonce is unique. The salt hides both from the destination.
 func (e *End) BuildMessage(name string, position uint64, data []byte) *wire.MessageRecord {
-	return e.BuildFollowUpMessage(name, binary.BigEndian.AppendUint64(nil, position), data)
+	return e.buildRecord(e.computeNonce(name, binary.BigEndian.AppendUint64(nil, position)), data)
 }
 
-// BuildFollowUpMessage is BuildMessage for the handler of the verdict of the message settledID. The ID is the same in all
-// copies of a closed collection, although they apply that verdict at different positions.
-func (e *End) BuildFollowUpMessage(name string, settledID, data []byte) *wire.MessageRecord {
-	nonce := hashFields("message-nonce", e.key.Salt, []byte(name), settledID)
-	return &wire.MessageRecord{Id: e.ComputeSentID(nonce[:], data), Nonce: nonce[:], Data: data}
+// BuildFollowUpMessage is BuildMessage for the handler of a verdict in a closed copy. settledNonce is that of the verdict's
+// message. The nonce is the same in all copies, although they apply that verdict at different positions, and may give it other data.
+func (e *End) BuildFollowUpMessage(name string, settledNonce, data []byte) *wire.MessageRecord {
+	return e.buildRecord(append(e.computeNonce(name, settledNonce), 0), data)
+}
+
+// IsFollowUpNonce reports whether nonce is from BuildFollowUpMessage. The message's ID covers that, so its signers attest it.
+func IsFollowUpNonce(nonce []byte) bool { return len(nonce) == len(ledger.Hash{})+1 }
+
+// BuildNonceKey returns the key under which e records the follow-ups that it has received with nonce.
+func (e *End) BuildNonceKey(nonce []byte) []byte {
+	return hex.AppendEncode([]byte(noncePrefix), e.ComputeReceivedID(nonce, nil))
+}
+
+func (e *End) computeNonce(name string, cause []byte) []byte {
+	return new(hashFields("message-nonce", e.key.Salt, []byte(name), cause))[:]
+}
+
+func (e *End) buildRecord(nonce, data []byte) *wire.MessageRecord {
+	return &wire.MessageRecord{Id: e.ComputeSentID(nonce, data), Nonce: nonce, Data: data}
 }
 
 // ComputeSentID returns the ID of a message from e. It covers the channel, the direction and the data.

@@ -175,7 +175,7 @@ func (e *execution) runCall(call *wire.Call, input script.Call, references []uin
 	input.Collection, input.TimestampNs, input.Position, input.Records = e.Registry.collection.Name, e.TimestampNs, e.Position, records
 	*records = callRecords{
 		call: call, registry: e.Registry, program: e.Registry.installed[call.Contract].program, values: records.values[:0], input: input,
-		rules: e.Rules, settledID: e.settledID,
+		rules: e.Rules, settledNonce: e.settledNonce,
 	}
 	for _, reference := range references {
 		records.values = append(records.values, e.records[reference])
@@ -239,9 +239,9 @@ type callRecords struct {
 	program  *script.Program
 	values   []*wire.Value
 	input    script.Call
-	// rules and settledID are those of the Environment.
-	rules     *ledger.Rules
-	settledID []byte
+	// rules and settledNonce are those of the Environment.
+	rules        *ledger.Rules
+	settledNonce []byte
 	// hasFalseKeys is set if the call failed because its client declared other keys than the contract.
 	hasFalseKeys bool
 	// hasBoundKeys is set once the contract has declared the same keys as the client.

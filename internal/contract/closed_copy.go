@@ -1,8 +1,8 @@
 package contract
 
 import (
-	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 
 	"pinegate.example/cordon/internal/channel"
@@ -27,11 +27,11 @@ func (t *Transaction) CanSettleMessages(env *Environment) bool {
 
 // hasSameChannels reports whether two versions of a contract declare the same ends in the same order.
 func hasSameChannels(a, b *script.Program) bool {
-	return slices.EqualFunc(a.Channels, b.Channels, func(a, b *channel.End) bool { return bytes.Equal(a.GetAddress(), b.GetAddress()) })
+	return slices.EqualFunc(a.Channels, b.Channels, (*channel.End).IsSameEnd)
 }
 
 // checkSentMessages refuses a delivery to a closed copy if its handler has sent a message that the copy of one of its signers
-// may never have, or may have with other data. references are those of the handler's keys.
+// may never have, or may have with other data or on another channel. references are those of the handler's keys.
 func (e *execution) checkSentMessages(call *wire.Call, d *delivery, references []uint16) *wire.Result {
 	if !e.isOwnCopy() {
 		return nil
@@ -48,6 +48,8 @@ func (e *execution) checkSentMessages(call *wire.Call, d *delivery, references [
 		var cause string
 		switch {
 		case !end.HasOutboxKey(sentKeys):
+		case (e.callRecords.input.HasReadBlock || e.callRecords.hasReadRecord) && !e.Registry.hasCommonSigner():
+			cause = "reads the time, the position or records, so another signer's copy may send the same goods elsewhere; approve a version that sends without reading"
 		case hasSeveralCopies && e.callRecords.input.HasReadBlock:
 			cause = "reads the time or the position, which differ between the signers' copies; each signer must approve a version that does not"
 		case d.options.IsForwarded:
@@ -61,4 +63,18 @@ func (e *execution) checkSentMessages(call *wire.Call, d *delivery, references [
 		}
 	}
 	return nil
+}
+
+// hasCommonSigner reports whether one company signs all installed channels. Its copy then has every message that can arrive.
+func (r *Registry) hasCommonSigner() bool {
+	channelCount, channelCounts := 0, map[string]int{}
+	for _, installed := range r.installed {
+		for _, end := range installed.program.Channels {
+			channelCount++
+			for _, signer := range end.Signers {
+				channelCounts[signer]++
+			}
+		}
+	}
+	return slices.Contains(slices.Collect(maps.Values(channelCounts)), channelCount)
 }

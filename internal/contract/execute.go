@@ -58,11 +58,11 @@ type Environment struct {
 	nextRegistry *Registry
 	// hasUnconfirmedKeys is set if the transaction was refused, and had no steps left for the key function of a call.
 	hasUnconfirmedKeys bool
-	// settledID is the ID of the message whose verdict a handler is applying to a closed copy, or nil.
-	settledID   []byte
-	callRecords callRecords
-	records     []*wire.Value
-	writes      []Write
+	// settledNonce is the nonce of the message whose verdict a handler is applying to a closed copy, or nil.
+	settledNonce []byte
+	callRecords  callRecords
+	records      []*wire.Value
+	writes       []Write
 }
 
 // ComputeEffect is Execute, and also returns the registry after a departure.

@@ -31,7 +31,7 @@ const (
 	// deliverySteps is the fixed charge of a delivery. Decoding and hashing add a step for deliveryBytesPerStep bytes.
 	deliverySteps        = 256
 	deliveryBytesPerStep = 8
-	// deliveryKeyCount is the length of the result of listRecordKeys.
+	// deliveryKeyCount is the length of the result of listRecordKeys, without the key of a nonce.
 	deliveryKeyCount = 2
 	// maxDeliveryFieldCount bounds the memory of decoding a delivery.
 	maxDeliveryFieldCount = 16 + ledger.MaxShardCount
@@ -91,7 +91,11 @@ func isDelivery(call *wire.Call, rules *ledger.Rules) bool {
 
 // listRecordKeys returns the keys that follow the handler's.
 func (d *delivery) listRecordKeys() [][]byte {
-	return [][]byte{d.recordKey, channel.BuildGenerationKey(ledger.CompanyID(d.Attestation.GetCompany()), d.Attestation.GetShard())}
+	keys := [][]byte{d.recordKey}
+	if d.options.DeclaresNonce {
+		keys = append(keys, d.end.BuildNonceKey(d.Nonce))
+	}
+	return append(keys, channel.BuildGenerationKey(ledger.CompanyID(d.Attestation.GetCompany()), d.Attestation.GetShard()))
 }
 
 // declareDeliveryKeys is DeclareCallKeys for a delivery.
@@ -124,6 +128,11 @@ func (e *execution) executeDelivery(call *wire.Call, result *wire.Result) *wire.
 	if err != nil {
 		return buildDeliveryRefusal(err)
 	}
+	needsNonce := e.Rules.DecidesFollowUpsOnce && d.isFollowUp()
+	if needsNonce && !d.options.DeclaresNonce {
+		return buildDeliveryRefusal(errUndeclaredFollowUp)
+	}
+	d.options.DeclaresNonce = needsNonce
 	references, recordKeys := e.consumeKeys(len(call.Keys)), d.listRecordKeys()
 	handlerKeyCount := max(len(references)-len(recordKeys), 0)
 	if !e.areMessageRecords(references[handlerKeyCount:], recordKeys) {
@@ -152,11 +161,16 @@ func (e *execution) executeDelivery(call *wire.Call, result *wire.Result) *wire.
 	runHandler := func() (*script.Error, *wire.Result) {
 		return e.runHandler(call, d.input, references[:handlerKeyCount], result)
 	}
-	apply := e.receiveMessage
-	if d.Verdict != undecided {
-		apply = e.settleMessage
+	var refusal *wire.Result
+	switch {
+	case d.Verdict != undecided:
+		refusal = e.settleMessage(d, signerBit, reference, record, runHandler)
+	case needsNonce:
+		refusal = e.receiveFollowUp(d, signerBit, reference, references[handlerKeyCount+1], record, runHandler)
+	default:
+		refusal = e.receiveMessage(d, signerBit, reference, record, runHandler)
 	}
-	if refusal := apply(d, signerBit, reference, record, runHandler); refusal != nil {
+	if refusal != nil {
 		return refusal
 	}
 	if refusal := e.checkSentMessages(call, d, references[:handlerKeyCount]); refusal != nil {
@@ -293,15 +307,13 @@ func (e *execution) verifyAttestation(attestation *wire.MessageAttestation, rele
 type handlerFunc func() (*script.Error, *wire.Result)
 
 func (e *execution) receiveMessage(d *delivery, signerBit uint64, reference uint16, record *wire.MessageRecord, runHandler handlerFunc) *wire.Result {
-	if e.RejectsMessages && record.Verdict == undecided {
-		record.Id, record.Verdict, record.RejectionReason = d.messageID, rejected, "the collection is closed"
-		e.writeMessageRecord(reference, record)
+	if e.RejectsMessages {
+		e.decideMessage(d, reference, record, rejected, "the collection is closed")
 	}
 	if e.Rules.RefundsAfterDeparture && record.Verdict == undecided && len(e.RemovedMembers) > 0 {
 		lacksAttestation := func(signer string) bool { return record.Signers&d.end.GetSignerBit(signer) == 0 }
 		if slices.ContainsFunc(listNonmemberSigners(d.end, e.listMembers()), lacksAttestation) {
-			record.Id, record.Verdict, record.RejectionReason = d.messageID, rejected, "a signer of the channel was removed from the collection"
-			e.writeMessageRecord(reference, record)
+			e.decideMessage(d, reference, record, rejected, "a signer of the channel was removed from the collection")
 		}
 	}
 	if record.Verdict != undecided || record.Signers&signerBit != 0 {
@@ -325,6 +337,14 @@ func (e *execution) receiveMessage(d *delivery, signerBit uint64, reference uint
 	return nil
 }
 
+// decideMessage gives a received message verdict without running its handler, unless it has one.
+func (e *execution) decideMessage(d *delivery, reference uint16, record *wire.MessageRecord, verdict wire.MessageVerdict, rejectionReason string) {
+	if record.Verdict == undecided {
+		record.Id, record.Verdict, record.RejectionReason = d.messageID, verdict, rejectionReason
+		e.writeMessageRecord(reference, record)
+	}
+}
+
 func (e *execution) settleMessage(d *delivery, signerBit uint64, reference uint16, record *wire.MessageRecord, runHandler handlerFunc) *wire.Result {
 	if !bytes.Equal(record.Id, d.messageID) {
 		return nil
@@ -346,8 +366,8 @@ func (e *execution) settleMessage(d *delivery, signerBit uint64, reference uint1
 		return nil
 	}
 	if e.isOwnCopy() {
-		e.settledID = d.messageID
-		defer func() { e.settledID = nil }()
+		e.settledNonce = d.Nonce
+		defer func() { e.settledNonce = nil }()
 	}
 	// The handler may send under the same name. If it fails, so does the transaction, and the message stays open for a later refund.
 	e.records[reference] = &wire.Value{Position: e.Position}
@@ -384,8 +404,8 @@ func (e *execution) runHandler(call *wire.Call, input script.Call, references []
 func (r *callRecords) SendMessage(index int, key script.Key, data []byte) script.SentEvent {
 	end, _ := r.program.FindChannel(key.Channel) // BindKeys has found it.
 	record := end.BuildMessage(key.Name, r.input.Position, data)
-	if r.settledID != nil {
-		record = end.BuildFollowUpMessage(key.Name, r.settledID, data)
+	if r.settledNonce != nil {
+		record = end.BuildFollowUpMessage(key.Name, r.settledNonce, data)
 	}
 	if r.rules.RefundsAfterDeparture {
 		record.SentPosition = r.input.Position

@@ -152,7 +152,8 @@ func (c *channelEnd) attestLeaf(company uint32, leaf ledger.Hash) *wire.MessageA
 }
 
 func (c *channelEnd) buildDelivery(company uint32, message *wire.MessageRecord, verdict wire.MessageVerdict) *wire.Call {
-	return c.buildCall(DeliveryFunction, wire.Encode(c.attest(company, message, verdict)))
+	options := &wire.DeliveryOptions{DeclaresNonce: verdict == undecided && channel.IsFollowUpNonce(message.Nonce) && c.env.Rules.DecidesFollowUpsOnce}
+	return c.buildCall(DeliveryFunction, wire.AppendEncoded(wire.Encode(c.attest(company, message, verdict)), options))
 }
 
 func (c *channelEnd) deliver(message *wire.MessageRecord, verdict wire.MessageVerdict, companies ...uint32) {

@@ -145,6 +145,8 @@ type Rules struct {
 	// SettlesAfterClosure: a collection that is closed for all members applies verdicts, also forwarded ones, and a restore does not stop
 	// its deliveries. The owner of a copy may replace a contract that has channels.
 	SettlesAfterClosure bool
+	// DecidesFollowUpsOnce: the messages that the copies of a closed source send under one nonce get one verdict, also if their data differs.
+	DecidesFollowUpsOnce bool
 	// RefundsAfterDeparture: a source refunds the messages that a signer had not attested when it left the destination, and sends no more.
 	// A destination rejects a message that lacks a removed signer.
 	RefundsAfterDeparture bool

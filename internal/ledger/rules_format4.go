@@ -30,6 +30,7 @@ func buildFormat4Rules() Rules {
 	// Contracts.
 	rules.AttestsOnlyCommonState = true
 	rules.SettlesAfterClosure = true
+	rules.DecidesFollowUpsOnce = true
 	rules.RefundsAfterDeparture = true
 	rules.ProtectsFromPurges = true
 	rules.LimitsVersionsByTimestamp = true

@@ -167,9 +167,11 @@ type MessageRecord struct {
 	// Only at the source: a bit for each signer that has attested its rejection.
 	RejectionSigners uint64 `protobuf:"varint,7,opt,name=rejection_signers,json=rejectionSigners,proto3" json:"rejection_signers,omitempty"`
 	// Only at the source, for a message that was sent in format 4 or later: the position of the sending transaction.
-	SentPosition  uint64 `protobuf:"varint,8,opt,name=sent_position,json=sentPosition,proto3" json:"sent_position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SentPosition uint64 `protobuf:"varint,8,opt,name=sent_position,json=sentPosition,proto3" json:"sent_position,omitempty"`
+	// Only in the destination's record of a follow-up's nonce: the log time of its first attestation.
+	FirstAttestedLogTimeNs int64 `protobuf:"varint,9,opt,name=first_attested_log_time_ns,json=firstAttestedLogTimeNs,proto3" json:"first_attested_log_time_ns,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *MessageRecord) Reset() {
@@ -254,6 +256,13 @@ func (x *MessageRecord) GetRejectionSigners() uint64 {
 func (x *MessageRecord) GetSentPosition() uint64 {
 	if x != nil {
 		return x.SentPosition
+	}
+	return 0
+}
+
+func (x *MessageRecord) GetFirstAttestedLogTimeNs() int64 {
+	if x != nil {
+		return x.FirstAttestedLogTimeNs
 	}
 	return 0
 }
@@ -351,7 +360,9 @@ type DeliveryOptions struct {
 	// The call declares only the message's records. A closed destination, which runs no handler, needs no other key.
 	OmitsHandlerKeys bool `protobuf:"varint,15,opt,name=omits_handler_keys,json=omitsHandlerKeys,proto3" json:"omits_handler_keys,omitempty"`
 	// The verdict is passed among the members of a closed source outside the ledger, so the attestation may be another company's.
-	IsForwarded   bool `protobuf:"varint,14,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
+	IsForwarded bool `protobuf:"varint,14,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
+	// The message is a follow-up from a closed source, and the call also declares the record of its nonce.
+	DeclaresNonce bool `protobuf:"varint,13,opt,name=declares_nonce,json=declaresNonce,proto3" json:"declares_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +407,13 @@ func (x *DeliveryOptions) GetOmitsHandlerKeys() bool {
 func (x *DeliveryOptions) GetIsForwarded() bool {
 	if x != nil {
 		return x.IsForwarded
+	}
+	return false
+}
+
+func (x *DeliveryOptions) GetDeclaresNonce() bool {
+	if x != nil {
+		return x.DeclaresNonce
 	}
 	return false
 }
@@ -508,7 +526,7 @@ const file_cordon_v1_channel_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\fR\aaddress\x12!\n" +
 	"\fpeer_address\x18\x03 \x01(\fR\vpeerAddress\x12.\n" +
 	"\x13release_key_digests\x18\x04 \x03(\fR\x11releaseKeyDigests\x12!\n" +
-	"\fpeer_locator\x18\x05 \x01(\fR\vpeerLocator\"\x95\x02\n" +
+	"\fpeer_locator\x18\x05 \x01(\fR\vpeerLocator\"\xd1\x02\n" +
 	"\rMessageRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
@@ -517,17 +535,19 @@ const file_cordon_v1_channel_proto_rawDesc = "" +
 	"\x10rejection_reason\x18\x05 \x01(\tR\x0frejectionReason\x12\x18\n" +
 	"\asigners\x18\x06 \x01(\x04R\asigners\x12+\n" +
 	"\x11rejection_signers\x18\a \x01(\x04R\x10rejectionSigners\x12#\n" +
-	"\rsent_position\x18\b \x01(\x04R\fsentPosition\"\xdf\x01\n" +
+	"\rsent_position\x18\b \x01(\x04R\fsentPosition\x12:\n" +
+	"\x1afirst_attested_log_time_ns\x18\t \x01(\x03R\x16firstAttestedLogTimeNs\"\xdf\x01\n" +
 	"\x0fMessageDelivery\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x123\n" +
 	"\averdict\x18\x05 \x01(\x0e2\x19.cordon.v1.MessageVerdictR\averdict\x12?\n" +
-	"\vattestation\x18\x06 \x01(\v2\x1d.cordon.v1.MessageAttestationR\vattestation\"b\n" +
+	"\vattestation\x18\x06 \x01(\v2\x1d.cordon.v1.MessageAttestationR\vattestation\"\x89\x01\n" +
 	"\x0fDeliveryOptions\x12,\n" +
 	"\x12omits_handler_keys\x18\x0f \x01(\bR\x10omitsHandlerKeys\x12!\n" +
-	"\fis_forwarded\x18\x0e \x01(\bR\visForwarded\"\xf8\x01\n" +
+	"\fis_forwarded\x18\x0e \x01(\bR\visForwarded\x12%\n" +
+	"\x0edeclares_nonce\x18\r \x01(\bR\rdeclaresNonce\"\xf8\x01\n" +
 	"\x12MessageAttestation\x12\x18\n" +
 	"\acompany\x18\a \x01(\rR\acompany\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +

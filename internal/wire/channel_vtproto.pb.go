@@ -119,6 +119,11 @@ func (m *MessageRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstAttestedLogTimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstAttestedLogTimeNs))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.SentPosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentPosition))
 		i--
@@ -296,6 +301,16 @@ func (m *DeliveryOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
+	if m.DeclaresNonce {
+		i--
+		if m.DeclaresNonce {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -445,6 +460,9 @@ func (m *MessageRecord) SizeVT() (n int) {
 	if m.SentPosition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SentPosition))
 	}
+	if m.FirstAttestedLogTimeNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstAttestedLogTimeNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -488,6 +506,9 @@ func (m *DeliveryOptions) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.DeclaresNonce {
+		n += 2
+	}
 	if m.IsForwarded {
 		n += 2
 	}
@@ -994,6 +1015,25 @@ func (m *MessageRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstAttestedLogTimeNs", wireType)
+			}
+			m.FirstAttestedLogTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstAttestedLogTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1285,6 +1325,26 @@ func (m *DeliveryOptions) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: DeliveryOptions: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclaresNonce", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DeclaresNonce = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsForwarded", wireType)
@@ -2044,6 +2104,25 @@ func (m *MessageRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstAttestedLogTimeNs", wireType)
+			}
+			m.FirstAttestedLogTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstAttestedLogTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2330,6 +2409,26 @@ func (m *DeliveryOptions) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: DeliveryOptions: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclaresNonce", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DeclaresNonce = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsForwarded", wireType)

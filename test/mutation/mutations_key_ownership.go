@@ -21,6 +21,8 @@ func init() {
 		disable("Other encodings: a call checks the home shards of replaced versions", "internal/contract/required_shards.go", "earlier != nil"),
 		disable("Other encodings: unconfirmed keys need all shards", "internal/contract/required_shards.go", "env.hasUnconfirmedKeys"),
 		disable("Other encodings: a version from before a join needs all shards", "internal/contract/required_shards.go", "version.endPosition <= env.JoinPosition"),
+		{"Follow-ups: all variants share one verdict", "internal/contract/follow_up.go", "if variants.Verdict != undecided {", "if false {"},
+		disable("Follow-ups: a closed copy sends no goods that another copy may send elsewhere", "internal/contract/closed_copy.go", "!e.Registry.hasCommonSigner()"),
 		{"Proof: only the normal encoding", "internal/submission/proof.go", " && contract.IsNormalEncoding(d.Transaction)", ""},
 		disable("Proof: a refusal follows confirmed keys", "internal/submission/proof.go", "transaction.MayDependOnDeclaredKeys(d.Result)"),
 		disable("Proof: no commitment to an unconfirmed request", "internal/submission/reply.go", "s.header.GetRules().WithholdsUnconfirmedRequests"),

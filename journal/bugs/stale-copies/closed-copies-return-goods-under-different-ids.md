@@ -10,7 +10,7 @@ Each of the two messages got one attestation, and the verdict was consumed.
 **Fix.** A closed copy lets a relay send a message with several signers only from a handler that has read nothing but its argument. One that has read a record needs a forwarded verdict, so that the signers control the order.
 One that has read the time or the position is refused until it is replaced. Each refusal leaves the verdict open.
 
-**Still open.** Signers that import verdicts in different orders, or under different versions, can give the message different data. No copy can see another, so none can detect that.
+**The remainder.** Signers that import verdicts in different orders, or under different versions, can still give the message different data. No copy can detect that, so [the destination does](variants-of-returned-goods-never-settle.md).
 
 **Cost.** More returns need the manual export and import.
 

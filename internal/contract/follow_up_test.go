@@ -1,0 +1,130 @@
+package contract
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"pinegate.example/cordon/internal/channel"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// installReturn installs a version whose handler of a verdict runs statement, and may send the message "name" on channels.
+func (c *channelEnd) installReturn(statement string, channels ...*channel.End) *wire.Result {
+	declarations, keys := "", ""
+	for _, end := range append([]*channel.End{c.End}, channels...) {
+		declarations, keys = declarations+end.FormatDeclaration(), keys+fmt.Sprintf("send(%q, verdict[\"name\"]), ", end.Name)
+	}
+	return c.install("bank", strings.NewReplacer(
+		`def settle_keys(verdict): return [`, `def settle_keys(verdict): return [`+keys,
+		`add(ctx, 0 if verdict["accepted"] else verdict["data"])`, statement,
+	).Replace(bankSource)+declarations)
+}
+
+// closeCopies closes the collection, and returns the copies of its two members.
+func (c *channelEnd) closeCopies() (copies [2]*channelEnd) {
+	c.env.RejectsMessages = true
+	for index := range copies {
+		copies[index] = new(*c)
+		copies[index].testChain, copies[index].records = new(*c.testChain), maps.Clone(c.records)
+	}
+	return copies
+}
+
+// returnAmount applies the rejection of message to the closed copy of owner, under a version that sends amount instead.
+func (c *channelEnd) returnAmount(owner uint32, message *wire.MessageRecord, amount string) *wire.MessageRecord {
+	c.installReturn(`ctx.send("c", "name", ` + amount + `)`)
+	c.deliver(message, rejected, owner)
+	return c.getMessageRecord(c.BuildOutboxKey("name"))
+}
+
+func TestDifferentVariantsOfFollowUpAreRejectedAndCanBeSentAgain(t *testing.T) {
+	source, destination := newChannelEnds(t)
+	message, copies := source.sendAmount(5), source.closeCopies()
+	variants := []*wire.MessageRecord{copies[0].returnAmount(1, message, "5"), copies[1].returnAmount(2, message, "6")}
+	destination.deliver(variants[0], undecided, 1, 1)
+	destination.requireVerdict(variants[0], undecided)
+	destination.deliver(variants[1], undecided, 2)
+	// The second signer cannot revive the other variant.
+	destination.deliver(variants[0], undecided, 2)
+	for index, variant := range variants {
+		destination.requireVerdict(variant, rejected)
+		destination.requireBalance("")
+		owner := uint32(index + 1)
+		destination.deliver(copies[index].returnAmount(owner, variant, "5"), undecided, owner)
+	}
+	destination.requireBalance("5")
+}
+
+func TestFollowUpThatOneCopyNeverSendsIsRejectedAfterTheTimeout(t *testing.T) {
+	source, destination := newChannelEnds(t)
+	message, copies := source.sendAmount(5), source.closeCopies()
+	followUp := copies[0].returnAmount(1, message, "5")
+	for _, expected := range []wire.MessageVerdict{undecided, undecided, rejected} {
+		destination.deliver(message, undecided, 1)
+		destination.deliver(followUp, undecided, 1)
+		destination.requireVerdict(followUp, expected)
+		destination.requireVerdict(message, undecided)
+		destination.env.TimestampNs += int64(FollowUpTimeout)
+	}
+	destination.deliver(copies[1].returnAmount(2, message, "5"), undecided, 2)
+	destination.requireBalance("")
+}
+
+func TestRestoredClosedCopiesReturnGoodsOnceFromFormat4(t *testing.T) {
+	for format, expectedBalance := range map[ledger.Format]string{ledger.Format3: "11", ledger.Format4: "5"} {
+		source, destination := newChannelEnds(t)
+		message := source.sendAmount(5)
+		destination.env.Rules = format.GetRules()
+		for _, amount := range []string{"5", "6"} {
+			for index, restored := range source.closeCopies() {
+				owner := uint32(index + 1)
+				destination.deliver(restored.returnAmount(owner, message, amount), undecided, owner)
+			}
+			source.restartWithMembers(2)
+		}
+		destination.requireBalance(expectedBalance)
+	}
+}
+
+func TestFollowUpNeedsTheRecordOfItsNonce(t *testing.T) {
+	source, destination := newChannelEnds(t)
+	message := source.sendAmount(5)
+	followUp := source.closeCopies()[0].returnAmount(1, message, "5")
+	oldDelivery := destination.buildCall(DeliveryFunction, wire.Encode(destination.attest(1, followUp, undecided)))
+	requirePrefix(t, destination.submit(1, oldDelivery), "REASON_CONTRACT_FAILED "+errUndeclaredFollowUp.Error())
+}
+
+// createChannel returns an end in the contract of c that only signer signs.
+func (c *channelEnd) createChannel(signer string) *channel.End {
+	location := channel.Location{Collection: c.env.Registry.collection, Contract: "bank"}
+	keys := c.keys[strings.Count(signer, "second")].GroupKey
+	return channel.Create(signer, []channel.Signer{{Name: signer, FirstReleaseKeys: [][]byte{keys}}}, [2]channel.Location{location, location})[0]
+}
+
+// Each signer's copy would send the goods on the channel that this signer attests alone.
+func TestClosedCopiesSendNoGoodsOnTwoChannels(t *testing.T) {
+	const refused = "REASON_COLLECTION_CLOSED the handler sends on channel"
+	for choice, expected := range map[string]string{`ctx.get("mode") == "1"`: refused, `ctx.position < 100`: refused, `verdict["data"] == 5`: "applied"} {
+		source, _ := newChannelEnds(t)
+		source.installReturn(`ctx.send("first" if `+choice+` else "second", "name", verdict["data"])`, source.createChannel("first"), source.createChannel("second"))
+		message := source.sendAmount(5)
+		for index, closed := range source.closeCopies() {
+			closed.setMode(fmt.Sprint(index + 1))
+			closed.env.Position += uint64(100 * index)
+			encoded := wire.AppendEncoded(wire.Encode(closed.attest(uint32(index+1), message, rejected)), &wire.DeliveryOptions{IsForwarded: true})
+			requirePrefix(t, closed.submit(uint32(index+1), closed.buildCall(DeliveryFunction, encoded)), expected)
+		}
+	}
+}
+
+func TestVersionOfClosedCopyKeepsTheSignersOfItsChannels(t *testing.T) {
+	source, _ := newChannelEnds(t)
+	source.env.RejectsMessages = true
+	renamed := strings.Replace(source.FormatDeclaration(), `"second"`, `"third"`, 1)
+	if result := source.approve(1, "bank", bankSource+renamed); result.Reason != wire.Reason_REASON_COLLECTION_CLOSED {
+		t.Errorf("the approval of other signers has the result %v", result)
+	}
+}
