@@ -12,15 +12,18 @@ import (
 )
 
 // installReturn installs a version whose handler of a verdict runs statement, and may send the message "name" on channels.
-func (c *channelEnd) installReturn(statement string, channels ...*channel.End) *wire.Result {
+func (c *channelEnd) installReturn(statement string, channels ...*channel.End) {
 	declarations, keys := "", ""
 	for _, end := range append([]*channel.End{c.End}, channels...) {
 		declarations, keys = declarations+end.FormatDeclaration(), keys+fmt.Sprintf("send(%q, verdict[\"name\"]), ", end.Name)
 	}
-	return c.install("bank", strings.NewReplacer(
+	result := c.install("bank", strings.NewReplacer(
 		`def settle_keys(verdict): return [`, `def settle_keys(verdict): return [`+keys,
 		`add(ctx, 0 if verdict["accepted"] else verdict["data"])`, statement,
 	).Replace(bankSource)+declarations)
+	if result.Verdict != wire.Verdict_VERDICT_APPLIED {
+		c.t.Fatal(result)
+	}
 }
 
 // closeCopies closes the collection, and returns the copies of its two members.
