@@ -40,7 +40,9 @@ type keyUse struct {
 	outcomePositions map[int]uint64
 	// executions holds, by shard, the outcomes that a query has disclosed.
 	executions map[int]Execution
-	hasFence   bool
+	// prunedOutcomes holds, by shard, the refusals of the queries whose outcome a retention has reduced.
+	prunedOutcomes map[int]*PrunedError
+	hasFence       bool
 	// isLockedByOther is set if another transaction has the key's lock of format 2, but no outcome.
 	isLockedByOther bool
 }

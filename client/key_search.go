@@ -55,7 +55,7 @@ func (s *keySearch) addAnswer(answer shardAnswer) error {
 	s.pendingShards &^= 1 << answer.shard
 	switch failure, _ := errors.AsType[*QueryError](answer.err); {
 	case failure != nil && failure.provesOutcome():
-		s.use.addOutcome(answer.shard, undisclosedPosition)
+		s.use.addUndisclosedOutcome(answer.shard, failure)
 	case answer.err != nil:
 		return s.resolver.convertLookupError(answer.shard, answer.err)
 	case answer.outcome.hasFence:
@@ -69,6 +69,16 @@ func (s *keySearch) addAnswer(answer shardAnswer) error {
 // provesOutcome reports whether an outcome query has failed because it found an outcome that it cannot disclose.
 func (e *QueryError) provesOutcome() bool {
 	return e.isRefusal && (e.Reason == ReasonUnauthorized || e.Reason == ReasonHistoryPruned)
+}
+
+func (u *keyUse) addUndisclosedOutcome(shard int, failure *QueryError) {
+	if pruned, isPruned := errors.AsType[*PrunedError](failure); isPruned {
+		if u.prunedOutcomes == nil {
+			u.prunedOutcomes = make(map[int]*PrunedError)
+		}
+		u.prunedOutcomes[shard] = pruned
+	}
+	u.addOutcome(shard, undisclosedPosition)
 }
 
 func (u *keyUse) addExecution(shard int, execution Execution) {

@@ -133,6 +133,29 @@ func TestRetryGetsOutcomeAfterDependencyHasClosed(t *testing.T) {
 	})
 }
 
+func TestPrunedRetryLearnsItsStatusAfterDependencyHasClosed(t *testing.T) {
+	runWithDependency(t, func(t *testing.T, l *simulatedLedger) {
+		l.installDependentPayer()
+		transactions := []Transaction{newPayment("add", 0, GetFrom(dependencyName, "price")), newPaymentCall("call", "")}
+		var positions []uint64
+		for _, transaction := range transactions {
+			positions = append(positions, l.requireApplied(l.openClient(), transaction).ID.Position)
+		}
+		l.pruneOutcomes("a")
+		l.closeDependency()
+		for index, transaction := range transactions {
+			err := l.submitPayment(l.openClient(), transaction).Err
+			if unknown, _ := errors.AsType[*UnknownError](err); !hasUnknownReason(err, ReasonHistoryPruned) ||
+				unknown.Execution == nil || unknown.Execution.Status != StatusApplied || unknown.Execution.ID.Position != positions[index] {
+				t.Errorf("the retry has the error %v, expected history_pruned and the application at position %d", err, positions[index])
+			}
+		}
+		if err := l.submitPayment(l.openClient(), newPayment("add", 0, GetFrom(dependencyName, "other"))).Err; !hasUnknownReason(err, ReasonDependencyClosed) {
+			t.Errorf("other operations under the key have the error %v", err)
+		}
+	})
+}
+
 func TestConditionAcceptsPrunedPosition(t *testing.T) {
 	runWithDependency(t, func(_ *testing.T, l *simulatedLedger) {
 		position := l.requireApplied(l.openClient(), sharedPut).ID.Position

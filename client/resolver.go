@@ -75,7 +75,8 @@ func (c *call) startResolver(first *Result, sentAt time.Time) {
 		}
 		receipt, err := r.findReceipt()
 		if hasUnknownReason(err, ReasonDependencyClosed) {
-			receipt, err = r.findStoredOutcome(err)
+			r.finishCall(r.findStoredOutcome(err))
+			return
 		}
 		r.finishCall(receipt, r.addPrunedExecution(err))
 	}()
