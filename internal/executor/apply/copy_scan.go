@@ -23,9 +23,10 @@ import (
 // from before the base, so only the blocks until the last such expiry can have a copy.
 
 const (
-	// maxOutcomeSeconds bounds the log time from the block that writes an outcome to its expiry. The hour covers the submission's lifetime.
+	// maxOutcomeSeconds is the log time from the block that writes an outcome to its expiry, if the submission lived at most an hour.
+	// Version 0.3.0 and faulty orderers admit longer ones, so a scan that gets this far also reads the base's expiries.
 	maxOutcomeSeconds = uint64((ledger.OutcomeRetention + ledger.ClaimValidity + time.Hour) / time.Second)
-	// copyScanStepBytes bounds the block records that one step reads.
+	// copyScanStepBytes bounds the block records, or the base's records, that one step reads.
 	copyScanStepBytes = 4 << 20
 )
 
@@ -38,6 +39,9 @@ type CopyScan struct {
 	height            uint64
 	isComplete        bool
 	lastExpirySeconds uint64
+	// hasBaseExpiries is set once lastExpirySeconds covers all outcomes of the base. Until then it covers those before nextBaseKey.
+	hasBaseExpiries bool
+	nextBaseKey     []byte
 	// cleanPosition precedes every outcome whose result a scanned block has copied.
 	cleanPosition uint64
 
@@ -103,12 +107,33 @@ func (c *CopyScan) RunStep(height uint64) error {
 		if !found || record.UnmarshalVTUnsafe(encoded) != nil || header.UnmarshalVTUnsafe(record.Header) != nil {
 			return fmt.Errorf("%w: record of block %d", kv.ErrInconsistent, c.height+1)
 		}
+		if c.height > c.base.Height && header.GetLogSeconds() > c.lastExpirySeconds && !c.hasBaseExpiries {
+			return c.scanBaseExpiries()
+		}
 		if err := c.scanBlock(&header, record.Writes); err != nil {
 			return err
 		}
 		byteCount += len(encoded)
 	}
 	return nil
+}
+
+func (c *CopyScan) scanBaseExpiries() error {
+	var nextKey []byte
+	byteCount := 0
+	err := c.loader.Store.ScanRecords(uint64(c.loader.Collection), records.NamespaceExpiring, c.nextBaseKey, nil, c.base.Position, func(key []byte, value records.Value) bool {
+		if expirySeconds, _ := records.CutExpiry(value.Data); plan.IsOutcomeKey(key) {
+			c.lastExpirySeconds = max(c.lastExpirySeconds, expirySeconds)
+		}
+		if byteCount += len(key) + len(value.Data); byteCount >= copyScanStepBytes {
+			nextKey = append(bytes.Clone(key), 0)
+		}
+		return nextKey == nil
+	})
+	if err == nil {
+		c.nextBaseKey, c.hasBaseExpiries = nextKey, nextKey == nil
+	}
+	return err
 }
 
 func (c *CopyScan) scanBlock(header *ledger.Header, writes []*wire.RecordWrite) error {
