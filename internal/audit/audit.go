@@ -147,10 +147,11 @@ func checkVector(ctx context.Context, log *chain, previous *ledger.Header, depen
 			return fmt.Errorf("block %d records a position of %s that does not end the named block", header.Height, name)
 		}
 		// From format 4, closure does not reach through a block that a member lacks. An entry that was closed or exempt stays so until the vector grows.
+		// The members are those that ordered header, which may itself change them.
 		isUnchanged := len(previous.Dependencies) == len(header.Dependencies) && previous.DependencyHeights[index] == height
 		isExempt := func(id ledger.CollectionID) bool {
 			return header.GetRules().CopiesUnsharedEntries &&
-				(isUnchanged || !named.IsSharedBy(header.ListOrderingMembers(log.company)) || dependency.collection.IsForeignDependency(id))
+				(isUnchanged || !named.IsSharedBy(previous.ListOrderingMembers(log.company)) || dependency.collection.IsForeignDependency(id))
 		}
 		if !header.IsClosedOver(named, isExempt) {
 			return fmt.Errorf("the vector of block %d is lower than that of the block of %s that it names", header.Height, name)

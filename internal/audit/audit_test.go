@@ -190,3 +190,24 @@ func TestAuditWithoutAnAnswerFails(t *testing.T) {
 		t.Errorf("findings %q, expected one for each orderer", result.Findings)
 	}
 }
+
+// Company c lacks a+b, but is no member of a until after the block that adds it.
+func TestBlockThatAddsMemberNeedsClosedVector(t *testing.T) {
+	f := newFixture(t, func(collection string, height int, header *wire.Header) {
+		if collection == "a+b" && height == 2 {
+			header.DependencyHeights[0]++
+		}
+	})
+	a := &auditor{directory: f.directory, company: 1, fetchPage: f.servePages([4]int{1, 1, 1, 1})}
+	log, dependencies := a.newChain(f.directory.FindCollection(f.directory.ComputeCollectionID("a"))), map[ledger.CollectionID]*chain{}
+	for _, id := range log.collection.Supersets {
+		dependencies[id] = a.newChain(f.directory.FindCollection(id))
+	}
+	log.advance(t.Context())
+	previous := log.current
+	log.advance(t.Context())
+	log.current.Membership = &wire.Membership{AddedMembers: []*wire.AddedMember{{Company: 3, Height: 2}}}
+	if err := checkVector(t.Context(), log, previous, dependencies); err == nil || !strings.Contains(err.Error(), "is lower than") {
+		t.Errorf("the error is %v, expected a vector that is too low", err)
+	}
+}

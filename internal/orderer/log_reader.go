@@ -15,28 +15,40 @@ import (
 // In place of pruned blocks it returns the next end of an epoch among them, or else the blocks from the first self-contained one.
 // It reads only the store of a voter, so it may run beside the machine.
 func ReadCertifiedHeaders(store kv.Store, parameters ledger.Parameters, collection *ledger.Collection, firstHeight uint64, maxCount int) (*wire.Blocks, error) {
-	log, page := recordReader{flushedRecords{store}, parameters, collection}, &wire.Blocks{}
-	lowestHeight, lowestErr := log.readHeight(keyFirstHeight)
-	horizon, horizonErr := log.readHeight(keyHorizon)
-	if err := errors.Join(lowestErr, horizonErr); err != nil {
-		return nil, err
-	}
-	needsVector := false
-	if max(firstHeight, 1) < lowestHeight {
-		if horizon < lowestHeight {
-			return nil, fmt.Errorf("this orderer lost its disk, and is still fetching blocks %d to %d", horizon, lowestHeight-1)
+	log := recordReader{flushedRecords{store}, parameters, collection}
+	for firstHeight = max(firstHeight, 1); ; {
+		lowestHeight, lowestErr := log.readHeight(keyFirstHeight)
+		horizon, horizonErr := log.readHeight(keyHorizon)
+		if err := errors.Join(lowestErr, horizonErr); err != nil {
+			return nil, err
 		}
-		if proof, err := newFlushedStore(store, parameters, collection).findEpochProof(firstHeight, horizon-1); proof != nil || err != nil {
-			return proof, err
+		startHeight := firstHeight
+		if firstHeight < lowestHeight {
+			if horizon < lowestHeight {
+				return nil, fmt.Errorf("this orderer lost its disk, and is still fetching blocks %d to %d", horizon, lowestHeight-1)
+			}
+			if proof, err := newFlushedStore(store, parameters, collection).findEpochProof(firstHeight, horizon-1); proof != nil || err != nil {
+				return proof, err
+			}
+			startHeight = horizon
 		}
-		firstHeight, needsVector = horizon, true
+		page, err := log.readCertifiedPage(store, startHeight, maxCount, startHeight > firstHeight)
+		// The store has no snapshots. The machine raises the lowest height before it prunes, so the page is whole unless that has passed its start.
+		if lowestHeight, lowestErr = log.readHeight(keyFirstHeight); lowestErr != nil || lowestHeight <= startHeight {
+			return page, errors.Join(err, lowestErr)
+		}
 	}
-	for height := max(firstHeight, 1); len(page.Blocks) < maxCount; height++ {
-		entry, found, err := store.Get(log.buildKey(keyCommit), height)
+}
+
+// readCertifiedPage is ReadCertifiedHeaders for stored blocks. With needsVector, it starts at the first self-contained one.
+func (r recordReader) readCertifiedPage(store kv.Store, firstHeight uint64, maxCount int, needsVector bool) (*wire.Blocks, error) {
+	page := &wire.Blocks{}
+	for height := firstHeight; len(page.Blocks) < maxCount; height++ {
+		entry, found, err := store.Get(r.buildKey(keyCommit), height)
 		if err != nil || !found || entry.Version != height {
 			return page, err
 		}
-		header, err := parameters.ParseHeader(collection, entry.Value)
+		header, err := r.parameters.ParseHeader(r.collection, entry.Value)
 		if err != nil {
 			return nil, err
 		}
@@ -44,7 +56,7 @@ func ReadCertifiedHeaders(store kv.Store, parameters ledger.Parameters, collecti
 			continue
 		}
 		block := &wire.Block{Header: header.Encoded, Certificate: &wire.Votes{}}
-		entry, _, err = store.Get(log.buildBlockKey(header), versionBlockCertificate)
+		entry, _, err = store.Get(r.buildBlockKey(header), versionBlockCertificate)
 		if err == nil && entry.Version != versionBlockCertificate {
 			err = errors.New("this orderer was not on its committee")
 		}
@@ -56,7 +68,7 @@ func ReadCertifiedHeaders(store kv.Store, parameters ledger.Parameters, collecti
 		}
 		if header.EndsEpoch() {
 			var proof wire.Blocks
-			entry, _, err = store.Get(log.buildKey(keyEpochEnd), uint64(consensus.GetEpoch(header.Term)))
+			entry, _, err = store.Get(r.buildKey(keyEpochEnd), uint64(consensus.GetEpoch(header.Term)))
 			err = errors.Join(err, proof.UnmarshalVT(entry.Value))
 			page.Blocks = append(page.Blocks, proof.Blocks...)
 			return page, err

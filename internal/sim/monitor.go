@@ -241,17 +241,17 @@ func (m *monitor) observeCommit(c *chain, height uint64, encoded []byte) error {
 		c.pastCommittees = append(c.pastCommittees, c.committee)
 		c.committee = c.committee.BuildNext(directory, c.owner, header)
 	}
-	return errors.Join(w.Parameters.CheckExtends(header, parent), directory.VerifyChange(c.owner, header), m.checkVector(header, c.owner))
+	return errors.Join(w.Parameters.CheckExtends(header, parent), directory.VerifyChange(c.owner, header), m.checkVector(header, parent.ListOrderingMembers(c.owner)))
 }
 
-// checkVector requires that a dependency vector names committed blocks and is closed.
-func (m *monitor) checkVector(header *ledger.Header, owner ledger.CompanyID) error {
+// checkVector requires that a dependency vector names committed blocks and is closed. members have ordered header.
+func (m *monitor) checkVector(header *ledger.Header, members []ledger.CompanyID) error {
 	for index, id := range header.Dependencies {
 		target, height := m.findChain(id), header.DependencyHeights[index]
 		if height > target.getTip().Height || target.headers[height].GetLastPosition() != header.DependencyPositions[index] {
 			return fmt.Errorf("its vector names block %d of %s, which is uncommitted or ends at another position", height, target.collection.Name)
 		}
-		if header.GetRules().CopiesUnsharedEntries && !target.headers[height].IsSharedBy(header.ListOrderingMembers(owner)) {
+		if header.GetRules().CopiesUnsharedEntries && !target.headers[height].IsSharedBy(members) {
 			continue // A member lacks that block, so the rules do not close the vector over it.
 		}
 		for namedIndex, namedID := range target.headers[height].Dependencies {
