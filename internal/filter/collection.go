@@ -48,6 +48,24 @@ func (c *collection) setCheckpoint(checkpoint ledger.Checkpoint) {
 	c.deliveries.setCheckpoint(checkpoint)
 }
 
+// expectsRepetitions reports whether the next release is overdue although the inner neighbor has sent its copy. An honest one then repeats
+// its whole window until the other neighbors, or the outer side, let the filter acknowledge it. No faulty one can cause that by itself.
+func (c *collection) expectsRepetitions(neighbor ledger.NodeID) bool {
+	if entry := c.releases.pending.getFirstEntry(); entry == nil || entry.senderMask&(1<<neighbor.Index()) == 0 {
+		return false
+	}
+	isOverdue := func(height uint64) bool {
+		accepted, found := c.deliveries.findDeadline(height)
+		return found && c.releases.ticker.getWallTime().Sub(accepted.AcceptedAt) >= stream.MinRepetitionDelay
+	}
+	// This spares the decoding of batches in the usual case.
+	if !isOverdue(max(c.releases.releasedHeight+1, c.deliveries.cache.GetFirst())) {
+		return false
+	}
+	height, found := c.deliveries.findBlockWithReplies(c.releases.releasedHeight)
+	return found && isOverdue(height)
+}
+
 // handleOuterMessage returns an error only for misbehavior.
 func (c *collection) handleOuterMessage(from ledger.NodeID, message *wire.Message) error {
 	switch body := message.Body.(type) {

@@ -109,6 +109,22 @@ func TestAbnormalNeighborsAreReportedInStatus(t *testing.T) {
 	}
 }
 
+func TestNeighborThatRepeatsForLaggingPeersIsNotAbnormal(t *testing.T) {
+	const blockCount = 200
+	lagging := delayReleases(func(uint64) time.Duration { return 2 * observationPeriod })
+	w := newPacedWorld(t, blockCount, map[ledger.NodeID]behavior{testCluster.Executor(1): lagging, testCluster.Executor(2): lagging})
+	w.isTranscriptDisabled = true
+	for height := 1; height <= blockCount; height++ {
+		w.commitBlock(height)
+	}
+	w.RunFor(observationPeriod)
+	for _, id := range listFilters(w.fixture) {
+		if anomalies := w.getFilter(id).GetStatus().Anomalies; len(anomalies) > 0 {
+			t.Errorf("%s reports %+v", id, anomalies)
+		}
+	}
+}
+
 func TestLateReleaseIsCountedInStatus(t *testing.T) {
 	const blockCount = 60
 	delayLast := delayReleases(func(sequence uint64) time.Duration { return time.Duration(sequence/blockCount) * 50 * time.Millisecond })

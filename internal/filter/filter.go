@@ -100,7 +100,9 @@ func (f *Filter) HandleMessage(from ledger.NodeID, message *wire.Message) {
 	case slices.Contains(f.outer, from):
 		err = c.handleOuterMessage(from, message)
 	case slices.Contains(f.inner, from):
-		f.anomalies.noteMessage(from, message.SizeVT())
+		if message.GetRelease() == nil || !c.expectsRepetitions(from) {
+			f.anomalies.noteMessage(from, message.SizeVT())
+		}
 		err = c.handleInnerMessage(from, message)
 	default:
 		err = errors.New("sender is not in an adjacent tier")

@@ -20,6 +20,9 @@ const (
 	maxProbeTimeout = 2 * time.Second
 )
 
+// MinRepetitionDelay is how long a Sender waits for an acknowledgement before it repeats its window.
+const MinRepetitionDelay = minProbeTimeout
+
 // Sender sends entries to one receiver.
 type Sender struct {
 	env        node.Env
