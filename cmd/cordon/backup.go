@@ -34,6 +34,9 @@ func newNodeBackupCommand() *cobra.Command {
 				_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote %.1f MiB. %s has %s.\n",
 					float64(result.WrittenBytes)/(1<<20), outputPath, describeBackup(result.Report, result.StoreBytes))
 			}
+			if err == nil && !result.IsCurrent {
+				_, err = fmt.Fprintln(command.ErrOrStderr(), "The node was not ready, so the backup may lack recent transactions, and the alert CordonBackupOld ignores it.")
+			}
 			return err
 		},
 	}

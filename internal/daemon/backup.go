@@ -23,11 +23,16 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
+// readinessTimeout bounds a backup's wait for the status of a starting or paused node.
+const readinessTimeout = time.Minute
+
 // BackupResult describes a backup that was updated.
 type BackupResult struct {
 	Report *wire.StoreReport
 	// WrittenBytes is the part of StoreBytes that the backup lacked.
 	StoreBytes, WrittenBytes int64
+	// IsCurrent is set by UpdateBackup if the node was ready. Any other may lack the transactions of any period, so its backup does not count in the metrics.
+	IsCurrent bool
 }
 
 // UpdateBackup brings the backup directory at outputPath up to the store of the node at configPath, which may be running.
@@ -37,6 +42,7 @@ func UpdateBackup(ctx context.Context, configPath, outputPath string) (result Ba
 	if err != nil {
 		return result, err
 	}
+	wasReady := c.isNodeReady(ctx)
 	if result, err = c.updateBackup(ctx, outputPath); err != nil {
 		return result, err
 	}
@@ -44,11 +50,21 @@ func UpdateBackup(ctx context.Context, configPath, outputPath string) (result Ba
 		return result, fmt.Errorf("backup %s now has every collection except %q, since %w; repeat the command once it has them, or use another executor",
 			outputPath, names, records.ErrIncomplete)
 	}
+	if result.IsCurrent = wasReady; !wasReady {
+		return result, nil
+	}
 	markerPath, startedAt := c.getBackupMarkerPath(), time.Unix(0, result.Report.TimeNs)
 	if err := errors.Join(durable.ReplaceFile(markerPath, nil, 0o600), os.Chtimes(markerPath, startedAt, startedAt)); err != nil {
 		return result, fmt.Errorf("the backup is complete, but the node's metrics will not show it: %w", err)
 	}
 	return result, nil
+}
+
+func (c configuration) isNodeReady(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
+	status, err := host.FetchStatus(ctx, c.config.AdminSocket)
+	return err == nil && status.Ready
 }
 
 func (c configuration) updateBackup(ctx context.Context, outputPath string) (result BackupResult, _ error) {

@@ -145,3 +145,11 @@ func TestCollectionWithoutGenesisRefusesNoOtherCollection(t *testing.T) {
 	n.stopProcess(n.startProcess(noFault))
 	n.expectQuarantineCount(0)
 }
+
+func TestBackupOfOrdererWithoutQuorumIsNotCounted(t *testing.T) {
+	n := provisionNode(t, maker.Orderer(0))
+	n.writeBackup()
+	requireNoError(t, n.updateBackup())
+	_, err := os.Stat(n.getPath("data.last-backup"))
+	require.ErrorIs(t, err, os.ErrNotExist)
+}

@@ -19,7 +19,12 @@ func TestOperationsBackUpAndRestore(t *testing.T) {
 	nodes := []local.Node{orderer, executor}
 	backedUpHeight := c.GetCollectionStatuses(orderer)["maker"].Height
 	for _, node := range nodes {
-		harness.RunCommand(t, "node", "backup", "--config", node.GetConfigPath(), "--output", c.getPath(node.Name))
+		// A backup counts in the metrics only if the node is ready at its start.
+		harness.WaitUntil(t, func() error {
+			harness.RunCommand(t, "node", "backup", "--config", node.GetConfigPath(), "--output", c.getPath(node.Name))
+			_, err := os.Stat(node.GetDataDirectory() + ".last-backup")
+			return err
+		})
 	}
 	restoreOrderer := []string{"node", "restore", "--config", orderer.GetConfigPath()}
 	expectFailure(t, "already running", append(restoreOrderer, c.getPath(orderer.Name))...)
