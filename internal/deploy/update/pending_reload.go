@@ -80,6 +80,9 @@ func (p pendingReload) awaitOutcome(ctx context.Context, configPath, socketPath,
 		}
 		return outcome, err
 	}
+	if _, newestFormat := before.GetProgram(); outcome == OutcomeLoaded && newestFormat < ledger.Format4 {
+		outcome = OutcomeNeedsProgram // Its status has no LinkShortages.
+	}
 	return outcome, errors.Join(os.RemoveAll(path), os.RemoveAll(getPendingReloadPath(updateDirectory)))
 }
 

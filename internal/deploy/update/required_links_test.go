@@ -1,10 +1,19 @@
 package update
 
 import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
 	"testing"
 
+	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node/host"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/transport"
+	"pinegate.example/cordon/internal/transport/transporttest"
+	"pinegate.example/cordon/internal/unixsocket"
 )
 
 func TestReloadWaitsForRequiredLinksUnlessTheirPeersHaveFailed(t *testing.T) {
@@ -44,6 +53,25 @@ func TestReloadDoesNotWaitForUnmovedPeersThatNeverConnected(t *testing.T) {
 		}
 		if wait := tracker.observeStatus(after); (wait != "") != isMoved {
 			t.Errorf("with isMoved %t, the node waits for %q", isMoved, wait)
+		}
+	}
+}
+
+func TestNodeOfEarlierProgramIsNotReportedAsWorking(t *testing.T) {
+	directory, id := t.TempDir(), transporttest.Maker.Filter(0, 0)
+	configPath, socketPath := filepath.Join(directory, "config.json"), filepath.Join(directory, "admin.sock")
+	require.NoError(t, config.SaveNodeConfig(configPath, transporttest.NewConsortium(t).BuildNodeConfig(t, id)))
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(writer, `{"ready":true,"loaded_at":"2027-01-01T00:00:00Z"}`)
+	}))
+	require.NoError(t, server.Listener.Close())
+	server.Listener = require.Value(unixsocket.Listen(socketPath))
+	server.Start()
+	defer server.Close()
+	for newestFormat, expected := range map[ledger.Format]Outcome{ledger.Format3: OutcomeNeedsProgram, ledger.Format4: OutcomeLoaded} {
+		pending := pendingReload{Node: id, Before: &host.Status{NewestFormat: newestFormat}}
+		if outcome, err := pending.awaitOutcome(t.Context(), configPath, socketPath, directory); outcome != expected || err != nil {
+			t.Errorf("with a program of format %d, the outcome is %q and the error %v", newestFormat, outcome, err)
 		}
 	}
 }
