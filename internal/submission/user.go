@@ -35,6 +35,14 @@ func ParseGrants(parameters ledger.Parameters, readable, writable []string, isKn
 	return grants, nil
 }
 
+// FormatGrant returns the COLLECTION:PREFIX of grant.
+func FormatGrant(directory *ledger.Directory, grant *wire.Grant) string {
+	if grant.Collection == 0 {
+		return anyCollection + ":" + string(grant.Prefix)
+	}
+	return directory.FormatCollectionName(ledger.CollectionID(grant.Collection)) + ":" + string(grant.Prefix)
+}
+
 // SelectGrants returns those of grants that concern a credential for collection, whose members must not see the others.
 // isUsable is false if none is for collection itself.
 func SelectGrants(grants []*wire.Grant, collection *ledger.Collection) (selected []*wire.Grant, isUsable bool) {

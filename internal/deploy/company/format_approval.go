@@ -84,7 +84,7 @@ func (d *Directory) checkNodePrograms(acceptsStoppedNodes bool) (err error) {
 		}
 	}
 	addProblem(unconfirmed, "no confirmed state")
-	addProblem(expired, fmt.Sprintf("confirmed over %.0f hours ago", maxStateAge.Hours()))
+	addProblem(expired, fmt.Sprintf("confirmed over %.0f hours ago, or written that long ago by the node's clock", maxStateAge.Hours()))
 	addProblem(outdated, "not restarted with the new program")
 	addProblem(stopped, "not running")
 	addProblem(behind, fmt.Sprintf("not at revision %d", d.state.Revision))

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/nodestate"
@@ -85,6 +86,9 @@ func TestFormatNeedsCurrentStateOfEveryNode(t *testing.T) {
 		d.env.Now = d.env.Now.Add(maxStateAge)
 		return approveFormat(d)
 	}), "confirmed over 24 hours ago")
+	// The node may have been rolled back since it wrote this state.
+	c.confirmRunningNodes(func(s *nodestate.State) { s.WrittenAt = time.Now().Add(-2 * maxStateAge).Unix() }, filter)
+	c.requireError(c.runStep("a", approveFormat), "by the node's clock: "+filter)
 
 	for _, expected := range []ledger.Format{ledger.Format2, ledger.CurrentFormat} {
 		c.confirmRunningNodes(nil, c.listNodes()...)

@@ -18,7 +18,7 @@ type confirmedState struct {
 	nodestate.State
 	// CertificateGeneration identifies the machine that signed it.
 	CertificateGeneration uint32 `json:"certificate_generation"`
-	// ConfirmedAt is by the directory's clock, since inner nodes have no time source.
+	// ConfirmedAt is by the directory's clock, or State.WrittenAt if that is earlier. v0.3.0 refuses the latter field, so it is not stored.
 	ConfirmedAt time.Time `json:"confirmed_at"`
 }
 
@@ -96,8 +96,12 @@ func (d *Directory) storeNodeState(state nodestate.State, directory *ledger.Dire
 	if d.state.NodeStates == nil {
 		d.state.NodeStates = map[uint32]confirmedState{}
 	}
-	state.Collections, state.Export, state.Certificate = collections, nil, nil
-	d.state.NodeStates[uint32(state.Node)] = confirmedState{state, d.getCertificateGeneration(state.Node), d.env.Now.UTC()}
+	confirmedAt := d.env.Now
+	if writtenAt := time.Unix(state.WrittenAt, 0); state.WrittenAt != 0 && writtenAt.Before(confirmedAt) {
+		confirmedAt = writtenAt
+	}
+	state.Collections, state.Export, state.Certificate, state.WrittenAt = collections, nil, nil, 0
+	d.state.NodeStates[uint32(state.Node)] = confirmedState{state, d.getCertificateGeneration(state.Node), confirmedAt.UTC()}
 }
 
 // findNodeState ignores the state of a machine that was replaced since.

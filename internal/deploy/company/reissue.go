@@ -96,10 +96,11 @@ func (d *Directory) loadIssuedProfile(member *provision.Member, path string) (pr
 	}
 	if record.Name == "" {
 		record = IssuedClient{
-			Key: key, Name: first.ClientName, Scopes: formatScopes(member.ListScopes(credentials)), ReadOnly: first.ReadOnly, Role: first.Role,
+			Key: key, Name: first.ClientName, Scopes: formatScopes(member.ListScopes(credentials)), ReadOnly: first.ReadOnly,
 			AdministersContracts: first.AdministersContracts, HasNamedOutcomes: profile.NeedsUpgradedClient,
 			IssuedAt: time.Unix(profile.IssuedAt, 0).UTC(), ExpiresAt: time.Unix(first.NotAfter, 0).UTC(), RevokedAt: record.RevokedAt,
 		}
+		record.setPermissions(member.DescribePermissions(credentials))
 	}
 	if fingerprint := transport.ComputeKeyFingerprint(certificate); len(record.CertificateFingerprint) == 0 && !profile.NeedsUpgradedClient {
 		record.CertificateFingerprint = fingerprint[:]

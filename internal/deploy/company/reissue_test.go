@@ -3,6 +3,7 @@ package company
 import (
 	"bytes"
 	"crypto/x509"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -116,5 +117,23 @@ func TestRevocationOfUnrecordedKeyNamesItsCertificate(t *testing.T) {
 	require.Value(d.RevokeClients(nil, []string{key}, path))
 	if notices := require.Value(config.LoadRevocations(path)).CertificateRevocations; len(notices) != 1 || !bytes.Equal(notices[0].Fingerprints, revoked.fingerprint[:]) {
 		t.Errorf("the file revokes the certificates %v, expected %x", notices, revoked.fingerprint)
+	}
+}
+
+func TestRebuiltRecordHasPermissions(t *testing.T) {
+	t.Parallel()
+	c, d := foundCompany(t)
+	original := c.issueProfile(d, provision.ClientSpec{
+		Name: "app", Roles: []string{"clerk", "doctor"}, Readable: []string{"*:lot/", "a:site/"}, Writable: []string{"all:scan/"}, ServesUsers: true,
+	})
+	formatRecord := func() string {
+		record := require.Value(d.ListClients())[0]
+		return fmt.Sprint(record.Role, record.Readable, record.Writable, record.ServesUsers)
+	}
+	expected := formatRecord()
+	c.requireNoError(os.RemoveAll(filepath.Join(d.path, clientsDirectoryName)))
+	require.Value(d.RecordProfiles([]string{original.path}))
+	if actual := formatRecord(); actual != expected {
+		t.Errorf("the rebuilt record has %s, expected %s", actual, expected)
 	}
 }

@@ -67,11 +67,15 @@ func (d *Directory) recordClient(client provision.ClientSpec, profile *wire.Clie
 	fingerprint := transport.ComputeKeyFingerprint(certificate)
 	record := IssuedClient{
 		Key: hex.EncodeToString(publicKey), Name: client.Name, Scopes: formatScopes(client.Scopes), ReadOnly: client.ReadOnly,
-		Role: strings.Join(client.Roles, ","), Readable: client.Readable, Writable: client.Writable, ServesUsers: client.ServesUsers,
 		AdministersContracts: client.AdministersContracts, IssuedAt: d.env.Now.UTC(), ExpiresAt: d.env.Now.Add(client.Lifetime).UTC(),
 		HasNamedOutcomes: true, CertificateFingerprint: fingerprint[:],
 	}
+	record.setPermissions(client)
 	return d.saveClient(record)
+}
+
+func (c *IssuedClient) setPermissions(client provision.ClientSpec) {
+	c.Role, c.Readable, c.Writable, c.ServesUsers = strings.Join(client.Roles, ","), client.Readable, client.Writable, client.ServesUsers
 }
 
 // formatScopes reverses ParseScope.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
@@ -39,7 +40,7 @@ func collectState(ctx context.Context, nodeConfig *wire.NodeConfig) (State, erro
 	}
 	node := ledger.NodeID(nodeConfig.Node)
 	state := State{
-		Node: node, ProgramVersion: host.GetProgramVersion(), NewestFormat: ledger.CurrentFormat, Revision: nodeConfig.Revision,
+		Node: node, ProgramVersion: host.GetProgramVersion(), NewestFormat: ledger.CurrentFormat, Revision: nodeConfig.Revision, WrittenAt: time.Now().Unix(),
 		ShareGeneration: ledger.FindEncodedClusterKeys(nodeConfig.Directory, node.Cluster()).GetShareGeneration(),
 	}
 	if len(nodeConfig.UpdateSecret) > 0 {

@@ -29,6 +29,8 @@ type State struct {
 	IsReady        bool          `json:"is_ready"`
 	// Revision is the one that the process has loaded or, if it is stopped, that of the configuration file.
 	Revision uint64 `json:"revision"`
+	// WrittenAt is in Unix seconds, by the node's clock. It is zero in an export, and if v0.3.0 wrote the state.
+	WrittenAt int64 `json:"written_at,omitempty"`
 	// ShareGeneration is that of the node's cluster in its configuration.
 	ShareGeneration uint32 `json:"share_generation"`
 	// UpdateKey is the public key of an executor's update secret, if it has one.

@@ -54,3 +54,25 @@ func (m *Member) applyPermissions(client ClientSpec, credentials []*wire.Credent
 	}
 	return kept, nil
 }
+
+// DescribePermissions reverses applyPermissions for the result of VerifyCredentials. It sets only the fields that this reads.
+func (m *Member) DescribePermissions(credentials []*wire.Credential) (client ClientSpec) {
+	for _, credential := range credentials {
+		var permissions wire.Permissions
+		_ = permissions.UnmarshalVT(credential.ProtoReflect().GetUnknown()) // VerifyCredentials has decoded it.
+		if client.ServesUsers = permissions.ServesUsers; credential.Role != "" {
+			client.Roles = append([]string{credential.Role}, permissions.FurtherRoles...)
+		}
+		for _, grant := range permissions.Grants {
+			if text := submission.FormatGrant(m.Directory, grant); grant.AllowsWrites {
+				client.Writable = append(client.Writable, text)
+			} else {
+				client.Readable = append(client.Readable, text)
+			}
+		}
+	}
+	client.Writable = slices.Compact(slices.Sorted(slices.Values(client.Writable)))
+	// A dependent's credential has a writable prefix as a readable one.
+	client.Readable = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(client.Readable))), func(text string) bool { return slices.Contains(client.Writable, text) })
+	return client
+}
