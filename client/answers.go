@@ -25,7 +25,7 @@ func (t *route) handleAnswers(from *link, answers []submission.Answer) {
 	answered, replyCount := make([]answeredRequest, 0, len(answers)), 0
 	t.mutex.Lock()
 	for _, answer := range answers {
-		if r := t.findRequest(answer.SubmissionId); r != nil && r.claimAnswer(from, answer) {
+		if r := t.findAnswerableRequest(answer.SubmissionId); r != nil && r.claimAnswer(from, answer) {
 			answered, replyCount = append(answered, answeredRequest{request: r, answer: answer}), replyCount+len(r.calls)
 		}
 	}
@@ -89,11 +89,20 @@ func (t *route) openAnswers(from *link, answered []answeredRequest) {
 		opened = append(opened, each)
 	}
 	now := time.Now()
+	var replaced []answeredRequest
 	t.mutex.Lock()
-	opened = slices.DeleteFunc(opened, func(each answeredRequest) bool { return !t.removeAnswered(each.request, from, each.replies, now) })
+	opened = slices.DeleteFunc(opened, func(each answeredRequest) bool {
+		if t.replaced.removeRequest(each.request) {
+			replaced = append(replaced, each)
+		}
+		return !t.removeAnswered(each.request, from, each.replies, now)
+	})
 	t.scheduleFlush(now)
 	t.mutex.Unlock()
 	for _, each := range opened {
 		each.completeCalls(each.replies)
+	}
+	for _, each := range replaced {
+		each.completeExecutedCalls(each.replies)
 	}
 }

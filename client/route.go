@@ -41,6 +41,7 @@ type route struct {
 	isProbingKey bool
 	// requests holds the sealed requests, including those that are back in queue.
 	requests           map[ledger.SubmissionID]*request
+	replaced           replacedRequests
 	queue              sendQueue
 	window, readWindow congestionWindow
 	selector           ordererSelector
@@ -117,11 +118,14 @@ func (t *route) returnToQueue(r *request, now time.Time) {
 // resendRequest is sendRequest, unless r needs a new signature: because it is about to
 // expire, its key is retired, or it has a cancelled transaction, which is never sent again.
 func (t *route) resendRequest(r *request, now time.Time) {
-	if now.Sub(r.sealedAt) <= maxResendAge && !r.hasRetiredKey() && t.stopCalls(r, now) == 0 {
+	isExpiring := now.Sub(r.sealedAt) > maxResendAge
+	if !isExpiring && !r.hasRetiredKey() && t.stopCalls(r, now) == 0 {
 		t.sendRequest(r, now)
 		return
 	}
-	t.removeRequest(r)
+	if t.removeRequest(r); isExpiring {
+		t.replaced.addRequest(r)
+	}
 	renewed := r.renew(r.calls)
 	renewed.timeoutCount, renewed.delayCount = r.timeoutCount, r.delayCount
 	// The window may be full of requests that were lost, so the renewed one keeps r's part of it.
@@ -159,6 +163,14 @@ func (t *route) findRequest(submissionID []byte) *request {
 		return nil
 	}
 	return t.requests[ledger.SubmissionID(submissionID)]
+}
+
+// findAnswerableRequest is findRequest, but also returns a replaced request.
+func (t *route) findAnswerableRequest(submissionID []byte) *request {
+	if r := t.findRequest(submissionID); r != nil || len(submissionID) != len(ledger.SubmissionID{}) {
+		return r
+	}
+	return t.replaced.requestByID[ledger.SubmissionID(submissionID)]
 }
 
 // removeAnswered returns true to the first caller that verified a reply to r.
@@ -283,10 +295,11 @@ func (t *route) handleLinkChange(changed *link, isBroken bool) {
 func (t *route) scanRequests() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(t.requests)+len(t.queue.waiting)+len(t.queue.blockedReads)+len(t.queue.delayed)+len(t.queue.renewed) == 0 {
+	if len(t.requests)+len(t.replaced.requestByID)+len(t.queue.waiting)+len(t.queue.blockedReads)+len(t.queue.delayed)+len(t.queue.renewed) == 0 {
 		return
 	}
 	now := time.Now()
+	t.replaced.pruneRequests(now)
 	if t.needsWindowScan(now) {
 		t.scanWindow(now)
 	}
@@ -383,11 +396,11 @@ func (t *route) checkAbandoned(r *request, now time.Time) bool {
 // stopCalls abandons the calls of r that must not be sent again, and returns their count.
 func (t *route) stopCalls(r *request, now time.Time) (stoppedCount int) {
 	for _, pending := range r.calls {
-		if cause := pending.findStopCause(now); cause != nil {
+		if pending.hasEnded() {
 			stoppedCount++
-			if !pending.hasEnded() {
-				t.workers.post(func() { pending.abandon(cause) })
-			}
+		} else if cause := pending.findStopCause(now); cause != nil {
+			stoppedCount++
+			t.workers.post(func() { pending.abandon(cause) })
 		}
 	}
 	return stoppedCount
@@ -403,7 +416,7 @@ func (t *route) close() {
 	for _, added := range t.inbox.takeCalls() {
 		requests = append(requests, &request{calls: []*call{added.call}})
 	}
-	t.isClosed, t.queue, t.requests = true, sendQueue{}, nil
+	t.isClosed, t.queue, t.requests, t.replaced = true, sendQueue{}, nil, replacedRequests{}
 	t.mutex.Unlock()
 	for _, r := range requests {
 		abandonCalls(r.calls, ErrClosed)
