@@ -14,8 +14,9 @@ type DependencyRead struct {
 	Submitter  CompanyID
 	// Section is a shard, or the shard count for the cross section.
 	Section int
-	// MinHeight was usable at this orderer when the batch arrived. A lower height could hide a confirmed write.
+	// MinHeight was usable at this orderer at ArrivedAt, when the batch arrived. A lower height could hide a confirmed write.
 	MinHeight uint64
+	ArrivedAt time.Time
 	// ParentHeight is the dependency's entry in the parent block, below which no block can read.
 	ParentHeight uint64
 	// FreshHeights holds, by member, a height that its voters accept for this batch however old that height becomes.
@@ -24,8 +25,13 @@ type DependencyRead struct {
 	LateHeight uint64
 }
 
-// MaxReadLag is the longest lag of a cluster in a dependency for which the other reads of that dependency wait.
-const MaxReadLag = 50 * time.Second
+const (
+	// MaxReadLag is the longest lag of a cluster in a dependency for which the other reads of that dependency wait.
+	// A longer wait would outlast the submissions of those that also write, which expire after one minute.
+	MaxReadLag = 50 * time.Second
+	// MaxReadWait is how long voters keep a batch whose reads wait for a lagging cluster.
+	MaxReadWait = 5 * time.Minute
+)
 
 // ReadState says whether a DependencyRead can be ordered, or else what it waits for.
 type ReadState int

@@ -69,11 +69,14 @@ type Intake struct {
 	rechecks           timing.RecheckLimiter
 	// unorderedReads holds the submitted batches with minimums, until they are delivered or rejected.
 	unorderedReads []*pendingBatch
+	// unorderedBatchByID has the batch of each submission that has been submitted, until that is delivered or dropped.
+	unorderedBatchByID map[ledger.SubmissionID]*pendingBatch
 }
 
 // NewIntake returns an intake without unanswered submissions, for a log that is delivered through deliveredHeight.
 func NewIntake(env node.Env, config Config, log Log, deliveredHeight uint64) *Intake {
 	in := &Intake{Config: config, env: env, log: log, waiters: newWaiters(env), deliveredHeight: deliveredHeight}
+	in.unorderedBatchByID = map[ledger.SubmissionID]*pendingBatch{}
 	in.shardBatcher, in.crossBatcher = newBatcher(env, in.verifyBatch), newBatcher(env, in.verifyBatch)
 	in.dependencyTimer = env.NewTimer(in.recheckDeferred)
 	return in
@@ -155,7 +158,15 @@ func (in *Intake) rejectWaiter(rejected *waiter, reason wire.RejectionReason) {
 	}
 }
 
+// addToBatch forms no further batch for a retry. Its copies would add to the overload or the stall that has caused it.
 func (in *Intake) addToBatch(submission *ledger.Submission, admitted *waiter) {
+	if batch := in.unorderedBatchByID[admitted.id]; batch != nil {
+		if batch.hasReads() && !slices.Contains(in.unorderedReads, batch) {
+			in.unorderedReads = append(in.unorderedReads, batch)
+		}
+		batch.waiters = append(batch.waiters, admitted)
+		return
+	}
 	target := in.shardBatcher
 	if submission.Envelope.CrossShard {
 		target = in.crossBatcher
@@ -204,7 +215,15 @@ func (in *Intake) submitIfVerified(batch *pendingBatch) {
 		if batch.hasReads() {
 			in.unorderedReads = append(in.unorderedReads, batch)
 		}
-		in.log.SubmitBatch(submissions, func(height uint64) { in.finishBatch(batch, height) })
+		for _, each := range admitted {
+			in.unorderedBatchByID[each.id] = batch
+		}
+		in.log.SubmitBatch(submissions, func(height uint64) {
+			for _, each := range admitted {
+				delete(in.unorderedBatchByID, each.id)
+			}
+			in.finishBatch(batch, height)
+		})
 	}
 }
 

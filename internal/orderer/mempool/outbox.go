@@ -67,6 +67,9 @@ type outbox struct {
 	lowestLatency time.Duration
 	samples       sampleSelector
 	timer         node.Timer
+	// No offer is repeated for repetitionPeriod after repeatedAt, so that the number of messages does not grow with the queue.
+	repeatedAt       time.Time
+	repetitionPeriod time.Duration
 }
 
 func newOutbox(
@@ -208,10 +211,15 @@ func (o *outbox) handleTimeout() {
 	var overdue, repeated []*sentBatch
 	var resent usage
 	delay, budgetInterval := maxOverdueTimeout, o.log.GetBudgetInterval()
-	for _, sent := range o.queue {
-		period := min(timeout*time.Duration(sent.overdueCount+1), maxOverdueTimeout) +
+	computePeriod := func(sent *sentBatch) time.Duration {
+		return min(timeout*time.Duration(sent.overdueCount+1), maxOverdueTimeout) +
 			timing.ComputeBackoff(budgetInterval, maxBudgetBackoff*budgetInterval, sent.overdueCount)
-		remaining := timing.GetRemaining(period, sent.timedFrom, now)
+	}
+	for _, sent := range o.queue {
+		remaining := timing.GetRemaining(computePeriod(sent), sent.timedFrom, now)
+		if sent.overdueCount > 0 {
+			remaining = max(remaining, timing.GetRemaining(o.repetitionPeriod, o.repeatedAt, now))
+		}
 		// A committed batch waits only for this cluster's attestations.
 		if remaining == 0 && !sent.isUploading && !o.ordered.digests[sent.Digest] && !resent.hasReached(forwardQuota) {
 			sent.overdueCount, sent.timedFrom, resent = sent.overdueCount+1, now, resent.add(&sent.BatchSummary)
@@ -223,6 +231,9 @@ func (o *outbox) handleTimeout() {
 			}
 		}
 		delay = min(delay, max(remaining, timeout/4))
+	}
+	if len(repeated) > 0 && !resent.hasReached(forwardQuota) {
+		o.repeatedAt, o.repetitionPeriod = now, computePeriod(repeated[0])
 	}
 	o.timer.Reset(delay)
 	o.offerAgain(repeated, attemptRepeat)
@@ -253,6 +264,7 @@ func (o *outbox) noteDelivered(header *ledger.Header, batches []*ledger.Batch) {
 		if sent := o.sentByDigest[batch.Digest]; sent != nil {
 			delete(o.sentByDigest, batch.Digest)
 			o.noteOrderedReads(&sent.BatchSummary)
+			o.repetitionPeriod = 0
 			if !sent.isAdopted {
 				o.addLatencySample(max(o.env.Now().Sub(sent.sentAt), 0))
 			}

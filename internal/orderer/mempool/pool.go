@@ -72,6 +72,9 @@ type pool struct {
 	rechecks, watches timing.RecheckLimiter
 	lag               lagLimits
 	inlineLimit       inlineLimit
+	// No batch causes a complaint for complaintPeriod after complainedAt, so that the number of messages does not grow with the queue.
+	complainedAt    time.Time
+	complaintPeriod time.Duration
 }
 
 func newPool(m *member, replica Replica) *pool {
@@ -318,6 +321,7 @@ func (p *pool) removeIf(shouldRemove func(*entry) bool) {
 
 func (p *pool) noteCommitted(header *ledger.Header, batchCount int) {
 	p.inlineLimit.noteCommit()
+	p.complaintPeriod = 0
 	if p.isBlockFull(header, batchCount) {
 		p.extendTimeouts()
 	}

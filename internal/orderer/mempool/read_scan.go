@@ -19,7 +19,16 @@ type readScan struct {
 	// The remaining fields are computed at their first use.
 	leaderTimeout time.Duration
 	classes       map[readClass]*classResult
-	freshHeights  map[ledger.CollectionID]map[ledger.CompanyID]uint64
+	freshHeights  map[freshHeightsKey]map[ledger.CompanyID]uint64
+}
+
+// maxFreshHeightsAge bounds the keys of one dependency.
+const maxFreshHeightsAge = 5 * time.Second
+
+// freshHeightsKey selects the announcements of a dependency that were received within age, which is in whole seconds.
+type freshHeightsKey struct {
+	dependency ledger.CollectionID
+	age        time.Duration
 }
 
 // readClass identifies the reads that wait for the same clusters. They become executable in the order of their arrival.
@@ -94,7 +103,9 @@ func (s *readScan) checkRead(read *checkedRead) {
 func (s *readScan) findExecutableRange(read ledger.DependencyRead, result *classResult) (ledger.HeightRange, ledger.ReadState) {
 	gate := s.pool.log.GetReadGate()
 	if result.evaluationCount++; result.evaluationCount == 2 && s.pool.lag.maxHeights == nil {
-		freshRange, state := gate.FindExecutableRange(ledger.DependencyRead{Dependency: read.Dependency, Submitter: read.Submitter, Section: read.Section})
+		freshRange, state := gate.FindExecutableRange(ledger.DependencyRead{
+			Dependency: read.Dependency, Submitter: read.Submitter, Section: read.Section, ArrivedAt: read.ArrivedAt,
+		})
 		result.freshRange, result.hasFreshRange = freshRange, state == ledger.ReadExecutable
 	}
 	if result.hasFreshRange && read.MinHeight <= result.freshRange.High {
@@ -103,18 +114,19 @@ func (s *readScan) findExecutableRange(read ledger.DependencyRead, result *class
 	return gate.FindExecutableRange(read)
 }
 
-// fixFreshHeights adds the members that have announced their bounds to read.FreshHeights. Their voters must hold its batch.
-func (s *readScan) fixFreshHeights(read *ledger.DependencyRead) {
+// fixFreshHeights adds the members that have announced their bounds to read.FreshHeights. Their voters must have held its batch since heldSince.
+func (s *readScan) fixFreshHeights(read *ledger.DependencyRead, heldSince time.Time) {
 	if len(read.FreshHeights) == len(s.pool.log.GetCommittee().Members) {
 		return
 	}
-	announced := s.freshHeights[read.Dependency]
+	key := freshHeightsKey{read.Dependency, min(max(s.now.Sub(heldSince), 0), maxFreshHeightsAge).Truncate(time.Second)}
+	announced := s.freshHeights[key]
 	if announced == nil {
 		if s.freshHeights == nil {
-			s.freshHeights = map[ledger.CollectionID]map[ledger.CompanyID]uint64{}
+			s.freshHeights = map[freshHeightsKey]map[ledger.CompanyID]uint64{}
 		}
-		announced = s.pool.log.GetReadGate().ListFreshHeights(read.Dependency)
-		s.freshHeights[read.Dependency] = announced
+		announced = s.pool.log.GetReadGate().ListFreshHeights(read.Dependency, s.now.Add(-key.age))
+		s.freshHeights[key] = announced
 	}
 	// Reads share these maps, so none is modified.
 	if len(read.FreshHeights) == 0 {

@@ -25,8 +25,8 @@ type ReadGate interface {
 	LimitRange(dependency ledger.CollectionID, executable ledger.HeightRange, maxHeights map[ledger.CollectionID]uint64) (limited ledger.HeightRange, found bool)
 	// GetFreshHeight returns the lowest height of dependency that this voter now accepts.
 	GetFreshHeight(dependency ledger.CollectionID) uint64
-	// ListFreshHeights returns the lowest height of dependency that each member now accepts, if it has announced one.
-	ListFreshHeights(dependency ledger.CollectionID) map[ledger.CompanyID]uint64
+	// ListFreshHeights returns the lowest height of dependency that each member accepts, if it has announced one recently or after since.
+	ListFreshHeights(dependency ledger.CollectionID, since time.Time) map[ledger.CompanyID]uint64
 	// NoteOverdueRead takes a read of one of this orderer's batches, each time that the batch is overdue.
 	NoteOverdueRead(read ledger.DependencyRead, lagTimeout time.Duration)
 	// NoteOrderedRead takes such a read when the batch is delivered.

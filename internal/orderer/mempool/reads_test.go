@@ -30,7 +30,9 @@ func (*blockedGate) LimitRange(_ ledger.CollectionID, executable ledger.HeightRa
 }
 
 func (*blockedGate) GetFreshHeight(ledger.CollectionID) uint64                        { return 0 }
-func (*blockedGate) ListFreshHeights(ledger.CollectionID) map[ledger.CompanyID]uint64 { return nil }
+func (*blockedGate) ListFreshHeights(ledger.CollectionID, time.Time) map[ledger.CompanyID]uint64 {
+	return nil
+}
 func (*blockedGate) NoteOverdueRead(ledger.DependencyRead, time.Duration)             {}
 func (*blockedGate) NoteOrderedRead(ledger.CollectionID, int)                         {}
 

@@ -22,8 +22,6 @@ const (
 	// Other voters hold the leader to a fixed bound, or to a late execution, only for reads that have waited for voterDelay.
 	// Their bounds are then later than an honest leader's.
 	voterDelay = 3 * time.Second
-	// maxReadWait is how long offers keep a batch with blocked reads in a pool.
-	maxReadWait = time.Minute
 )
 
 // waitState is how far a voter has gone in ending the wait of one batch's reads, in the current term.
@@ -35,7 +33,7 @@ type waitState struct {
 // getLagTimeout returns how long a read in a child of tip may wait for a lagging cluster, and still be ordered.
 func getLagTimeout(tip *ledger.Header) time.Duration {
 	if tip.GetRules().MeasuresFreshnessAtArrival {
-		return maxReadWait
+		return ledger.MaxReadWait
 	}
 	return DeferralTimeout
 }
@@ -69,8 +67,12 @@ func (p *pool) findArrivalHeights(summaries []*ledger.BatchSummary) map[ledger.C
 func (p *pool) updateReadBounds(e *entry, read *ledger.DependencyRead, scan *readScan) {
 	isLeader, canFixBounds := scan.leader == p.Self, scan.tip.GetRules().MeasuresFreshnessAtArrival
 	hasWaited := !isLeader && scan.hasElapsed(voterDelay, e.waitingSince)
-	if canFixBounds && (hasWaited || scan.hasElapsed(offerTransferTime, e.firstOfferedAt)) {
-		scan.fixFreshHeights(read)
+	switch {
+	case !canFixBounds:
+	case hasWaited:
+		scan.fixFreshHeights(read, e.waitingSince.Add(voterDelay))
+	case scan.hasElapsed(offerTransferTime, e.firstOfferedAt):
+		scan.fixFreshHeights(read, e.firstOfferedAt.Add(offerTransferTime))
 	}
 	if index, found := scan.tip.FindDependency(read.Dependency); found {
 		read.ParentHeight = scan.tip.DependencyHeights[index]
@@ -110,7 +112,7 @@ func (p *pool) offerWaitingReads() {
 func (p *pool) renewDeferral(e *entry) {
 	tip, now := p.log.GetCommitted(), p.env.Now()
 	isWaiting := e.state == stateDeferred && len(e.Minimums) > 0 && tip.GetRules().MeasuresFreshnessAtArrival
-	if isWaiting && timing.GetRemaining(maxReadWait, e.arrivedAt, now) > 0 {
+	if isWaiting && timing.GetRemaining(ledger.MaxReadWait, e.arrivedAt, now) > 0 {
 		e.since = now
 	}
 }

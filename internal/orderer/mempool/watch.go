@@ -92,6 +92,7 @@ func (p *pool) countSenders() int {
 
 func (p *pool) handleNewLeader() {
 	p.inlineLimit.noteNewTerm()
+	p.complaintPeriod = 0
 	for _, e := range p.queue {
 		e.isForwarded, e.isUrgent, e.complaintCount, e.extensionCount = false, true, 0, 0
 		e.resetWait()
@@ -122,6 +123,7 @@ func (p *pool) watchLeader() {
 	var due, evidence []*entry
 	var watched usage
 	var verificationTime time.Duration
+	hasComplained := timing.GetRemaining(p.complaintPeriod, p.complainedAt, now) > 0
 	for _, e := range p.queue {
 		if watched.hasReached(forwardQuota) {
 			break
@@ -137,7 +139,13 @@ func (p *pool) watchLeader() {
 		if isLate := timing.GetRemaining(period+e.verificationTime, e.since, now) == 0; !isLate && (!e.isUrgent || e.isForwarded) {
 			continue
 		}
+		if e.isForwarded && hasComplained {
+			continue
+		}
 		if e.isForwarded {
+			if !shouldComplain {
+				p.complainedAt, p.complaintPeriod = now, period
+			}
 			shouldComplain = true
 			e.complaintCount++
 		} else {

@@ -17,6 +17,8 @@ const (
 	// announcementLifetime is how long a voter's announcement shows which heights it accepts as fresh. What it and
 	// requiredAge leave of FreshnessBound is for the transfer of the announcement and of the proposal.
 	announcementLifetime = 300 * time.Millisecond
+	// maxAnnouncementAge replaces announcementLifetime for a read that has waited for the announcements of slow voters.
+	maxAnnouncementAge = advanceTimeout
 	// requestInterval separates the requests to one company, unless a read needs a height that none has requested.
 	requestInterval = announcementLifetime / 2
 	// lookaheadBlockCount further blocks are requested while reads are frequent, which saves them a round trip.

@@ -19,7 +19,7 @@ const (
 	advanceLifetime = 500 * time.Millisecond
 	// A cluster that has not advanced for advanceTimeout has stopped, instead of lagging.
 	advanceTimeout = 5 * time.Second
-	// After a longer gap between a cluster's announcements, the time of an advance is unknown.
+	// After a longer gap between a cluster's announcements, only the earliest time of an advance is known.
 	maxObservationGap = time.Second
 )
 
@@ -42,6 +42,7 @@ func (c *clusterProgress) findObservationTime(faultBound int) time.Time {
 // noteAdvance takes a cluster that has reached its usableHeight between observedAt and now.
 func (t *progressTable) noteAdvance(cluster *clusterProgress, observedAt, now time.Time) {
 	if timing.GetRemaining(maxObservationGap, observedAt, now) == 0 {
+		cluster.advancedAt = observedAt
 		return
 	}
 	cluster.advancedAt = now

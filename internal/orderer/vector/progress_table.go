@@ -171,10 +171,17 @@ func (t *progressTable) getOwnAnnouncement() announcement {
 }
 
 // findAcceptedRange returns the heights that 2f+1 voters of seat hold, and accept as fresh. It may be empty.
-func (t *progressTable) findAcceptedRange(seat ledger.ClusterID, now time.Time) (accepted ledger.HeightRange, isKnown bool) {
+//
+// Voters that wait for a core answer at different times, so that 2f+1 announcements may never be within announcementLifetime.
+// The latest 2f+1 then count, if they were received since waitingSince and within maxAnnouncementAge.
+func (t *progressTable) findAcceptedRange(seat ledger.ClusterID, waitingSince, now time.Time) (accepted ledger.HeightRange, isKnown bool) {
+	cluster, lifetime := t.getCluster(seat), announcementLifetime
+	if observedAt := cluster.findObservationTime(t.parameters.OrdererFaults); !observedAt.Before(waitingSince) {
+		lifetime = max(lifetime, min(now.Sub(observedAt), maxAnnouncementAge)+time.Nanosecond)
+	}
 	usableHeights, requiredHeights := new(heightBuffer)[:0], new(heightBuffer)[:0]
-	for _, each := range t.getCluster(seat).announcements {
-		if timing.GetRemaining(announcementLifetime, each.receivedAt, now) > 0 {
+	for _, each := range cluster.announcements {
+		if timing.GetRemaining(lifetime, each.receivedAt, now) > 0 {
 			usableHeights, requiredHeights = append(usableHeights, each.usableHeight), append(requiredHeights, each.requiredHeight)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
@@ -43,7 +44,8 @@ func NewReadGate(announcer *Announcer, collection *ledger.Collection, log Reader
 // NewRead returns the read of a dependency by a batch that arrives now.
 func (g *ReadGate) NewRead(dependency ledger.CollectionID, batch *ledger.BatchSummary) ledger.DependencyRead {
 	return ledger.DependencyRead{
-		Dependency: dependency, Submitter: batch.Origin.Cluster().Company, Section: batch.Section, MinHeight: g.frontiers.getUsable(dependency).Height,
+		Dependency: dependency, Submitter: batch.Origin.Cluster().Company, Section: batch.Section,
+		MinHeight: g.frontiers.getUsable(dependency).Height, ArrivedAt: g.env.Now(),
 	}
 }
 
@@ -83,15 +85,15 @@ func (g *ReadGate) GetFreshHeight(dependency ledger.CollectionID) uint64 {
 	return g.frontiers.GetFreshHeight(dependency, g.env.Now())
 }
 
-// ListFreshHeights returns the lowest height of dependency that each member now accepts, if it has announced one.
-func (g *ReadGate) ListFreshHeights(dependency ledger.CollectionID) map[ledger.CompanyID]uint64 {
+// ListFreshHeights returns the lowest height of dependency that each member accepts, if it has announced one recently or after since.
+func (g *ReadGate) ListFreshHeights(dependency ledger.CollectionID, since time.Time) map[ledger.CompanyID]uint64 {
 	heights, table := map[ledger.CompanyID]uint64{}, g.findTable(dependency)
 	if table == nil {
 		return heights
 	}
 	table.updateOwnAnnouncement(g.env.Now(), false)
 	for _, company := range g.log.GetCommittee().Members {
-		if accepted, isKnown := g.findAcceptedRange(table, company); isKnown && accepted.Low < math.MaxUint64 {
+		if accepted, isKnown := g.findAcceptedRange(table, company, since); isKnown && accepted.Low < math.MaxUint64 {
 			heights[company] = accepted.Low
 		}
 	}
@@ -188,9 +190,9 @@ func (g *ReadGate) canNameUsableBlock(table *progressTable) bool {
 }
 
 // findAcceptedRange returns the heights that both this orderer and company's voters hold, and now accept as fresh.
-func (g *ReadGate) findAcceptedRange(table *progressTable, company ledger.CompanyID) (accepted memberRange, isKnown bool) {
+func (g *ReadGate) findAcceptedRange(table *progressTable, company ledger.CompanyID, waitingSince time.Time) (accepted memberRange, isKnown bool) {
 	own, seat := table.getOwnAnnouncement(), g.log.GetCommittee().GetCluster(company)
-	accepted.HeightRange, isKnown = table.findAcceptedRange(seat, g.env.Now())
+	accepted.HeightRange, isKnown = table.findAcceptedRange(seat, waitingSince, g.env.Now())
 	accepted.Low, accepted.limiter = max(accepted.Low, own.requiredHeight), seat
 	if own.usableHeight <= accepted.High {
 		accepted.High, accepted.limiter = own.usableHeight, g.self.Cluster()
@@ -201,7 +203,7 @@ func (g *ReadGate) findAcceptedRange(table *progressTable, company ledger.Compan
 // findMemberRange returns the heights at which company's voters accept read, and its shards can execute it.
 // With isLate, it disregards the shards whose steady lag keeps them below every such height.
 func (g *ReadGate) findMemberRange(table *progressTable, company ledger.CompanyID, read ledger.DependencyRead, isLate bool) memberRange {
-	limits, isKnown := g.findAcceptedRange(table, company)
+	limits, isKnown := g.findAcceptedRange(table, company, read.ArrivedAt)
 	if !isKnown {
 		return memberRange{ledger.HeightRange{Low: 1}, g.log.GetCommittee().GetCluster(company)}
 	}

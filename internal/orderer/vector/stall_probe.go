@@ -33,6 +33,8 @@ type stallProbe struct {
 	orderedAt time.Time
 	// lagTimeout is how long after orderedAt a lag counts as a stall.
 	lagTimeout time.Duration
+	// hasSlowVoters is set once the read has waited for voters of the reading collection whose announcements had expired.
+	hasSlowVoters bool
 }
 
 func (g *ReadGate) findProbe(dependency ledger.CollectionID, section int) *stallProbe {
@@ -93,6 +95,18 @@ func (g *ReadGate) updateProbe(probe *stallProbe) {
 	if _, probe.blocker = g.evaluateRead(probe.read, false); probe.blocker == nil {
 		probe.changedAt = g.env.Now()
 	}
+	probe.hasSlowVoters = probe.hasSlowVoters || probe.blocker != nil && g.isSlowSeat(*probe.blocker, probe.read)
+}
+
+// isSlowSeat reports whether cluster votes on the reading collection, and has not answered read's requests in time. That delays
+// the other transactions too. A rejection of the reads would only make their clients add copies of them at other origins.
+func (g *ReadGate) isSlowSeat(cluster ledger.ClusterID, read ledger.DependencyRead) bool {
+	table, now := g.findTable(read.Dependency), g.env.Now()
+	if _, isSeat := g.log.GetCommittee().FindSeat(cluster.Orderer(0)); !isSeat || table == nil || g.IsUnreachable(cluster) {
+		return false
+	}
+	observedAt := table.getCluster(cluster).findObservationTime(g.directory.OrdererFaults)
+	return timing.GetRemaining(announcementLifetime, read.ArrivedAt, now) == 0 && timing.GetRemaining(announcementLifetime, observedAt, now) == 0
 }
 
 // FindStall reports whether this orderer's reads of dependency in section have stalled, and since when.
@@ -106,14 +120,14 @@ func (g *ReadGate) FindStall(dependency ledger.CollectionID, section int) (since
 	return probe.changedAt, probe.blocker != nil && !g.isOnlyLagging(probe)
 }
 
-// isOnlyLagging reports whether the blocker of probe still advances, and such reads are still ordered.
+// isOnlyLagging reports whether the blocker of probe still advances or may have been too slow to announce that, and such reads are still ordered.
 func (g *ReadGate) isOnlyLagging(probe *stallProbe) bool {
 	table, now := g.findTable(probe.read.Dependency), g.env.Now()
 	if table == nil || timing.GetRemaining(probe.lagTimeout, probe.orderedAt, now) == 0 {
 		return false
 	}
 	_, advancedAt := table.findProgress(*probe.blocker, probe.read.Submitter, now)
-	return advancedAt.After(probe.changedAt)
+	return advancedAt.After(probe.changedAt) || probe.hasSlowVoters && timing.GetRemaining(advanceTimeout, probe.changedAt, now) > 0
 }
 
 // DescribeStall says what the reads of this orderer's clients wait for, or returns "".

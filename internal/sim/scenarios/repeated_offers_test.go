@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,33 +10,43 @@ import (
 	"pinegate.example/cordon/internal/sim"
 )
 
+func (s *scenario) setOrdererEventCost(cluster ledger.ClusterID, cost time.Duration) {
+	for _, id := range s.Parameters.ListOrderers(cluster) {
+		s.GetNode(id).Host.SetEventCost(cost)
+	}
+}
+
+// requireBacklogDrains requires that over a third of transactions have no receipt yet, and that all have one within timeout.
+func (s *scenario) requireBacklogDrains(transactions []*sim.Transaction, timeout time.Duration) {
+	s.t.Helper()
+	totalCount, startedAt := len(transactions), s.Network.GetElapsed()
+	countOpen := func() int {
+		transactions = slices.DeleteFunc(transactions, func(each *sim.Transaction) bool { return each.Receipt != nil })
+		return len(transactions)
+	}
+	backlogCount := countOpen()
+	s.requireTrue(3*backlogCount > totalCount, "only %d of %d transactions are open, which is no overload", backlogCount, totalCount)
+	for countOpen() > 0 && s.Network.GetElapsed()-startedAt < timeout {
+		s.runFor(100 * time.Millisecond)
+	}
+	s.requireTrue(countOpen() == 0, "%d of a backlog of %d transactions are still open %v after the load", countOpen(), backlogCount, timeout)
+	s.t.Logf("a backlog of %d transactions drained in %v", backlogCount, s.Network.GetElapsed()-startedAt)
+}
+
 // The hub's orderers need 1 ms for each event, and 15 collections get 100 writes per second for 3 s.
 // See journal/bugs/overload/repeated-messages-prolong-overload.md.
-func TestKnownBugRepeatedMessagesProlongOrdererOverload(t *testing.T) {
+func TestRepeatedMessagesDoNotProlongOrdererOverload(t *testing.T) {
 	require.SkipIfShort(t)
 	t.Parallel()
 	const writeCount, writePeriod, drainTime = 300, 10 * time.Millisecond, 6 * time.Second
 	s := newScenario(t, 0, newSpeedTopology(1, listHubCollections("c", "d", "e", "f")...))
 	s.startOnVirtualMachines()
-	for _, id := range s.Parameters.ListOrderers(ledger.ClusterID{Company: s.Topology.GetCompanyID("a")}) {
-		s.GetNode(id).Host.SetEventCost(time.Millisecond)
-	}
+	s.setOrdererEventCost(ledger.ClusterID{Company: s.Topology.GetCompanyID("a")}, time.Millisecond)
 	var writes []*sim.Transaction
-	countOpenWrites := func() int {
-		writes = slices.DeleteFunc(writes, func(write *sim.Transaction) bool { return write.Receipt != nil })
-		return len(writes)
-	}
 	for index := range writeCount {
 		collection := s.Collections[index%len(s.Collections)]
 		writes = append(writes, s.submitAdd(collection.Committee[1].Company, collection, 0))
 		s.runFor(writePeriod)
 	}
-	answeredCount := writeCount - countOpenWrites()
-	s.runFor(drainTime)
-	// In twice the time and without new writes, the orderers should answer at least as many as under the load.
-	var violation error
-	if openCount := countOpenWrites(); openCount > 0 && writeCount-answeredCount-openCount < answeredCount {
-		violation = fmt.Errorf("%d writes were answered under the load, and %d are still open %v after it", answeredCount, openCount, drainTime)
-	}
-	require.ExpectFailure(t, violation, "are still open")
+	s.requireBacklogDrains(writes, drainTime)
 }

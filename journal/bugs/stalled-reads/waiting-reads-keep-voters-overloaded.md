@@ -27,12 +27,38 @@ These are all runs of the first test, on four cores of a busy machine. The limit
 | 98c05a55, with format 4's fixed bounds and without this fix | 43 s at 0.068, 18 s at 0.059 |
 | With this fix | 6 s at 0.067, 19 s at 0.058, 13 s at 0.065, 10 s at 0.070. **At 0.043, some reads got no receipt,** and the median took 16 s |
 
-Nobody has examined that last run. Its limit may be below what 300 tx/s need, or another cause may remain.
+The last run had [further causes](#the-remaining-stall).
 
 With only the first fix, `pinegate`'s backlog after 30 s of load drained in 22 to 27 s, against 60 s or more with v0.3.0, in three alternating runs of each.
 
 **Failed attempts.** Limiting only one company's voters, to a tenth for 10 s and then to half, caused no lasting stall in v0.3.0: its origins stop forming batches, so the backlog stays small. The first fix alone did not end the stall of the limited voters.
 
-**Cost.** The cache takes up to about 4 MiB, and one short hash per submission. A client's retries still form further batches, which are ordered and execute as no-ops.
+**Cost.** The cache takes up to about 4 MiB, and one short hash per submission.
 
 **Tests.** `TestEvaluationsOfReadsDoNotGrowWithBacklog`, `TestUrgentBatchesScanLongQueueAtBoundedRate`, `TestWaitingSubmissionIsVerifiedOnce` and `TestBatchThatEveryVoterForwardsHasOneVerificationJob`.
+
+## The remaining stall
+
+**Reproduction.** The same load ran for 45 s on a faster machine, where a voter used 0.09 to 0.11 cores without a limit. At 0.043, 0.022 and 0.014 cores, the slowest read took 1.2, 2.9 and 12.7 s.
+At 0.009, which is below what the load needs, the backlog stopped draining 25 s after the load, and 2,700 transactions were open when the limit was lifted after 60 s. With writes instead of the reads, it drained.
+
+**Cause.** The profile showed no dominant function. The status did: origins waited for their own cluster to deliver a block of `all` that all of its orderers had.
+
+1. A read needed 2f+1 announcements of each member within 300 ms. Voters that get a core about once per second rarely answer that close together.
+2. An origin took the missing announcements for a stalled dependency, and rejected its waiting reads. Their batches stayed in its outbox, and the clients sent them to the next origin.
+3. Each retry formed a further batch, which became overdue and went to every voter. One voter received about 3,600 submissions for its 840, and 9.5 MB of batches.
+4. [The repetitions of offers and complaints](../overload/repeated-messages-prolong-overload.md) grew with the number of those batches.
+
+**Fix.** If fewer than 2f+1 announcements are recent, the latest 2f+1 since the read arrived count. A seat of the reading collection that answers late is no stall for 5 s.
+A retry joins the batch that holds its submission. The first two rules affect no validity rule, and all apply to format 3.
+
+| At 0.009 cores, one run of each | Longest commit gap | Slowest read | After the load |
+|---|---|---|---|
+| Before | 90 s | 108 s | No drain until the limit was lifted |
+| After | 27 s | 48 s | Drained in under 20 s, at the limit |
+| Before, with writes instead of reads | 37 s | 60 s | Drained at the limit |
+
+**Cost.** An old announcement can make a leader propose a height that has become stale, which costs a leader change. The height is still one that the leader itself held 500 ms earlier, or a fixed bound.
+An origin keeps one map entry per unordered submission.
+
+**Tests.** `TestReadIsOrderedAlthoughVotersAnnounceAtDifferentTimes`, `TestRetriesFormOneBatchAtEachOrigin` and `TestBacklogOfReadsDrainsAtOverloadedVoters`.
