@@ -41,7 +41,8 @@ func (s *scenario) startLagLoad(dependency, reader *ledger.Collection, lagging l
 			}
 		}
 	}
-	l.repeatUntilStopped(lagWriteInterval, func() {
+	// More blocks in flight would exceed the window of a follower, whose lag would then grow.
+	l.repeatUntilStopped(max(lagWriteInterval, lag/150), func() {
 		l.writes = append(l.writes, s.submitAdd(dependency.Committee[len(dependency.Committee)-1].Company, dependency, lagging.Shard))
 	})
 	s.runFor(2*lag + 2*time.Second)
@@ -76,6 +77,14 @@ func (l *lagLoad) measureLag() time.Duration {
 	return l.Network.Now().Sub(time.Unix(0, l.delivered[l.dependency.ID][height+1].TimestampNs))
 }
 
+// requireReadIsFresh requires that read has seen every write that was confirmed 1 s before it.
+func (l *lagLoad) requireReadIsFresh(read *sim.Transaction) {
+	for _, write := range l.writes {
+		isEarlier := write.Receipt != nil && write.Entry.CompletedNs < read.Entry.ScheduledNs-int64(time.Second)
+		l.requireTrue(!isEarlier || *read.Entry.SourcePosition >= write.Receipt.Position, "a read has the stale position %d", *read.Entry.SourcePosition)
+	}
+}
+
 // checkLatencies submits reads to shard for 2 s. Until those have receipts, it also submits plain writes to shard, and reads
 // to otherShards. It returns an error if the reads take much longer than the lag, or the writes longer than isWriteDelayed allows.
 func (l *lagLoad) checkLatencies(shard int, isWriteDelayed bool, otherShards ...int) error {
@@ -100,10 +109,7 @@ func (l *lagLoad) checkLatencies(shard int, isWriteDelayed bool, otherShards ...
 	var latencies []time.Duration
 	for _, read := range reads {
 		latencies = append(latencies, l.awaitReceipt(read))
-		for _, write := range l.writes {
-			isEarlier := write.Receipt != nil && write.Entry.CompletedNs < read.Entry.ScheduledNs-int64(time.Second)
-			l.requireTrue(!isEarlier || *read.Entry.SourcePosition >= write.Receipt.Position, "a read has the stale position %d", *read.Entry.SourcePosition)
-		}
+		l.requireReadIsFresh(read)
 	}
 	slices.Sort(latencies)
 	if len(otherReads) > 0 {
@@ -242,16 +248,35 @@ func TestShardThatStopsReceivingDependencyGetsNoLateRead(t *testing.T) {
 	l.requireOnlyReadWaits(l.submitShardRead(1, l.reader, l.dependency, l.lagging.Shard), l.reader, l.lagging.Shard)
 }
 
+// The lag exceeds ledger.MaxReadLag, so no other read would wait for this one.
+func TestReadWaitsForLagOfOverOneMinute(t *testing.T) {
+	t.Parallel()
+	const lag = 70 * time.Second
+	l := newLaggingShardLoad(t, ledger.Format4, lag)
+	read := l.submitShardRead(1, l.reader, l.dependency, l.lagging.Shard)
+	for end := l.Network.GetElapsed() + lag + 10*time.Second; read.Receipt == nil && l.Network.GetElapsed() < end; l.runFor(2 * time.Second) {
+		require.NoError(t, l.checkWriteLatency(1, l.reader, l.lagging.Shard, maxFaultFreeLatency))
+	}
+	l.requireTrue(read.Receipt != nil, "the read has no receipt, at a lag of %v", l.measureLag())
+	l.requireReadIsFresh(read)
+}
+
+// Each variant asserts what the starved read leaves intact. See journal/bugs/coupled-progress/lagging-shard-starves-reads.md.
 func TestKnownBugLongLagStarvesReads(t *testing.T) {
 	for format, delay := range map[ledger.Format]time.Duration{ledger.Format3: 7 * time.Second, ledger.Format4: 60 * time.Second} {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
 			t.Parallel()
 			l := newLaggingShardLoad(t, format, delay)
 			read := l.submitShardRead(1, l.reader, l.dependency, l.lagging.Shard)
-			l.runFor(30*time.Second + 3*delay)
+			for end := l.Network.GetElapsed() + 30*time.Second + delay; l.Network.GetElapsed() < end; l.runFor(2 * time.Second) {
+				require.NoError(t, l.checkWriteLatency(1, l.reader, l.lagging.Shard, maxFaultFreeLatency))
+				// In format 4, only these reads keep the lagging shard from reaching the bound of its own.
+				latency := l.awaitReceipt(l.submitShardRead(1, l.reader, l.dependency, l.reader.Committee[0].Shard))
+				l.requireTrue(latency < time.Second, "a read of another shard took %v", latency)
+			}
 			var violation error
 			if read.Receipt == nil {
-				violation = fmt.Errorf("a read has no receipt after three times the lag of %v", delay)
+				violation = fmt.Errorf("a read has no receipt 30 s after the lag of %v", delay)
 			}
 			require.ExpectFailure(t, violation, "has no receipt")
 		})
