@@ -11,5 +11,6 @@
 // The seed fixes the faults and each worker's random draws, but not their timing.
 // -member-changes adds a run in which a collection gains a member, loses one and passes a retention.
 // -companies 4 adds a collection that continues without one of its members.
+// -advance-clocks then lets 26 hours pass, uses idempotency keys again, and compares the members' records.
 // With -discard-unsynced, which needs root on Linux, a power loss also discards unsynced writes.
 package promises

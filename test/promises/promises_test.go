@@ -83,6 +83,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	violations := finishTransfers()
 	d.WaitForConvergence()
 	in.checkRecord(append(violations, in.load.auditLogs(t, d, l.Members)...), "purge applied", "purged in history", "purged in mirror")
+	if *shouldAdvanceClocks {
+		in.compareMembersAcrossExpiry(harness.NewWallClock(t))
+	}
 }
 
 func newInjector(t *testing.T, d *harness.Deployment) *injector {
