@@ -248,7 +248,7 @@ A fourth independent, model-written check compared the requirements and the manu
 An independent model-written review accepted the changes to the existing checks, and named one loss of coverage. With purges, the orderers of a and c copy no batch into their vote logs,
 and `a+c` takes no ordinary snapshots. Only the other companies and collections still take those paths through the faults.
 
-The checker rejects 45 more planted violations. The run with `-member-changes` takes about ten minutes on a busy machine, so CI runs only its planted violations.
+The checker rejects 45 more planted violations. The run with `-member-changes` takes about ten minutes on a busy machine.
 
 | Finding | Entry |
 |---|---|
@@ -258,3 +258,17 @@ The checker rejects 45 more planted violations. The run with `-member-changes` t
 | An added member's history of a key that was deleted before it joined ends without `history_pruned`. It has only that key's digest | The manual now says so |
 | A page of a history that reached a retention or an addition was only `history_pruned`. The gateway's default page thus never showed the retained versions of an old key | The SDK now returns them with a cursor, which leads to the error. `TestOperationsChangeMembers` fails without the fix |
 | An executor with an old disk exited when it installed a base | [version-retention.md](version-retention.md) |
+
+## The members' records after 26 hours
+
+`-advance-clocks` restarts every node with a wall clock that the test sets, and advances it by 26 hours in about 170 steps with a block each. While the load's outcomes expire, their idempotency
+keys are used for new records, and long keys cause merges of the index. Every member must then have the same records, with exactly the applied ones among them.
+
+| Way to set the clock | Result |
+|---|---|
+| Replace `Env.Now` in a variant of the node | The clients need the same clock, and the monotonic reading would jump too |
+| Preload a library that replaces the vDSO | It needs C, and depends on the kernel |
+| **Build the command with an overlay of the package `time`** | Chosen. The product's code is unchanged, but every package is compiled again |
+
+With one company's executors planted to expire records 10 minutes early, the check found different records in both of its shared collections. All nodes reported ready, and no earlier check noticed.
+The fork of v0.3.0 was not reproduced this way; it needs a merge within a window of 10 minutes, and has [its own tests](bugs/store-layout/members-fork-after-key-expiry.md).

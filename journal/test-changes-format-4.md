@@ -111,3 +111,9 @@ Format 4 makes such a call [check its earlier shard](bugs/retry-identity/modifie
 | `TestCallAppliesWhileTheOtherShardIsPaused` | It pauses the earlier shard after those 25 hours, and a third shard during them |
 | `TestSearchEndsWithTheOutcomesOfFormat2` | It counts the same positions before its upgrade, instead of after it |
 | `TestModifiedClientExecutesCallOncePerVersion` | It is now `TestModifiedClientExecutesCallOnceFromFormat4`, and requires one execution in format 4, and the former two in format 3 |
+
+## Clients' files during a power loss
+
+With `-discard-unsynced`, the gateways and the mirror kept running while the image with their files was unmounted. In one run, two gateways saw that their token files were missing, and replaced the tokens as documented.
+The checker then reported 401 as a violation. The mirror's open database would have prevented the unmount, had the mirror opened it before the first round killed the nodes.
+Their files are now outside the image. No check or fault of a node has changed.

@@ -67,12 +67,13 @@ func (in *injector) compareMembersAcrossExpiry(clock *harness.WallClock) {
 }
 
 // listReusableCalls returns, in random order, one call for each key that an unscoped client chose and that needs a claim.
+// The SDK chooses the key of an approval.
 func (in *injector) listReusableCalls(collection string) (calls []*call) {
 	isListed := map[outcomeKey]bool{}
 	for _, c := range in.load.Calls {
 		r := c.Request
 		if r.Collection == collection && c.hasReceipt() && c.isRecorded() && r.describeKey() == "untagged key" &&
-			in.findProfile(r.Credential) != "" && !isListed[r.getOutcomeKey()] {
+			!r.hasOperation("approve") && in.findProfile(r.Credential) != "" && !isListed[r.getOutcomeKey()] {
 			isListed[r.getOutcomeKey()], calls = true, append(calls, c)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -80,8 +81,8 @@ func issueProfile(t *testing.T, d *harness.Deployment, c *credential, flags ...s
 	return path
 }
 
-func (ld *load) startGateway(t *testing.T, c *credential, profilePath, tokenPath string) *session {
-	process := gateway.StartProcess(t, profilePath, tokenPath, "--timeout", finalTimeout.String())
+func (ld *load) startGateway(t *testing.T, c *credential, profilePath string) *session {
+	process := gateway.StartProcess(t, copyProfileFromImage(t, profilePath), filepath.Join(t.TempDir(), "token"), "--timeout", finalTimeout.String())
 	return ld.addSession(&session{gateway: process, credential: c})
 }
 
@@ -106,7 +107,7 @@ func (ld *load) addCompany(t *testing.T, d *harness.Deployment, company string, 
 		primary, secondary := ld.openSession(t, c, path), ld.openSession(t, c, secondaryPath)
 		third := secondary
 		if index == 0 {
-			third = ld.startGateway(t, c, path, getScratchPath(d, company+".token"))
+			third = ld.startGateway(t, c, path)
 		}
 		for _, collection := range slices.Sorted(maps.Keys(ld.layout.Members)) {
 			if slices.Contains(ld.layout.Members[collection], company) {

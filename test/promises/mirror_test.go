@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -32,10 +33,15 @@ type mirror struct {
 	databasePath string
 }
 
-func (in *injector) startMirror(collection, company string, flags ...string) {
-	in.mirror = &mirror{flow: flow{company, collection}, databasePath: getScratchPath(in.Deployment, "mirror.db")}
-	in.mirror.Command = harness.StartCommand(in.t, nil,
-		append([]string{"mirror", collection, in.mirror.databasePath, "--from=0", "--profile", in.GetClientProfilePath(company, 0)}, flags...)...)
+func (in *injector) startMirror(collection, company string) {
+	in.mirror = &mirror{flow: flow{company, collection}, databasePath: filepath.Join(in.t.TempDir(), "mirror.db")}
+	in.startMirrorProcess()
+}
+
+func (in *injector) startMirrorProcess(flags ...string) {
+	m := in.mirror
+	profilePath := copyProfileFromImage(in.t, in.GetClientProfilePath(m.company, 0))
+	m.Command = harness.StartCommand(in.t, nil, append([]string{"mirror", m.collection, m.databasePath, "--from=0", "--profile", profilePath}, flags...)...)
 }
 
 // restartMirror kills the mirror, which must have outlasted the faults, and records the records that it leaves.
@@ -50,7 +56,7 @@ func (in *injector) restartMirror(flags ...string) {
 	m.SignalGroup(syscall.SIGKILL)
 	_ = m.WaitForExit() // The error names the signal.
 	in.recordMirrorTables(queryScan)
-	in.startMirror(m.collection, m.company, flags...)
+	in.startMirrorProcess(flags...)
 }
 
 // finishMirror lets the mirror reach the collection's latest position, and records all of its tables.
@@ -61,7 +67,7 @@ func (in *injector) finishMirror() {
 	_ = in.mirror.WaitForExit() // The error names the signal.
 	position, err := in.load.listFirstWorkers(in.mirror.collection)[0].primary.GetPosition(ctx, in.mirror.collection)
 	require.NoError(in.t, err)
-	in.startMirror(in.mirror.collection, in.mirror.company, fmt.Sprint("--until=", position))
+	in.startMirrorProcess(fmt.Sprint("--until=", position))
 	in.mirror.WaitForSuccess()
 	for _, kind := range []string{queryScan, queryMirror} {
 		if q := in.recordMirrorTables(kind); q == nil || *q.At != position {

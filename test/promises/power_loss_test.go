@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"testing"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
@@ -30,6 +31,17 @@ func (in *injector) runPowerLoss() {
 			in.replaceDirectory(node.GetDataDirectory()+oldCopySuffix, node.GetDataDirectory())
 		}
 	}
+}
+
+// copyProfileFromImage returns a path of the profile that stays readable during a power loss. A gateway or a mirror keeps running then,
+// so none of its files may be on the image: an open one prevents the unmount, and a missing token is replaced.
+func copyProfileFromImage(t *testing.T, path string) string {
+	if !*shouldDiscardUnsynced {
+		return path
+	}
+	copyPath := filepath.Join(t.TempDir(), filepath.Base(path))
+	require.NoError(t, os.WriteFile(copyPath, require.Value(os.ReadFile(path)), 0o600))
+	return copyPath
 }
 
 // syncTree makes the files at and below root survive a power loss. It is for files that no node has to sync.

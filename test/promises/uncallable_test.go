@@ -2,7 +2,6 @@ package promises
 
 import (
 	"cmp"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -89,7 +88,7 @@ func TestGatewayRefusesUncallableRequestAfterTimeout(t *testing.T) {
 	ld := newLoad(singleCompanyLayout)
 	owner, profilePath := &credential{Name: "a/0", Company: "a"}, d.GetClientProfilePath("a", 0)
 	direct := ld.openSession(t, owner, profilePath)
-	gateway := ld.startGateway(t, owner, profilePath, filepath.Join(t.TempDir(), "token"))
+	gateway := ld.startGateway(t, owner, profilePath)
 
 	// Generation 2 adds the contract, and generation 3 its optional function.
 	for index, function := range []string{"move", optionalFunction} {

@@ -42,10 +42,10 @@ func (ld *load) openUsers(t *testing.T, d *harness.Deployment, company string) [
 		return []*session{ana, ben}
 	}
 
-	usersPath, cem := getScratchPath(d, "users.yaml"), new(*ben.credential)
+	usersPath, cem := filepath.Join(t.TempDir(), "users.yaml"), new(*ben.credential)
 	cem.Name = "portal:cem"
 	require.NoError(t, os.WriteFile(usersPath, []byte(usersFile), 0o600))
-	process := gateway.StartProcess(t, profilePath, getScratchPath(d, "portal.token"), "--users", usersPath, "--timeout", finalTimeout.String())
+	process := gateway.StartProcess(t, copyProfileFromImage(t, profilePath), filepath.Join(t.TempDir(), "token"), "--users", usersPath, "--timeout", finalTimeout.String())
 	token := require.Value(os.ReadFile(filepath.Join(filepath.Dir(usersPath), "cem.token")))
 	return []*session{ana, ben, ld.addSession(&session{gateway: process, userToken: strings.TrimSpace(string(token)), credential: cem})}
 }
