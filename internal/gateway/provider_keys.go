@@ -28,6 +28,18 @@ const (
 	maxKeySetBytes = 1 << 20
 )
 
+// providerClient opens a connection for each request. A timeout does not close one of HTTP/2, so after
+// a silent failure of that connection every fetch would time out until the kernel gives it up.
+var providerClient = &http.Client{Transport: singleUseTransport{}}
+
+type singleUseTransport struct{}
+
+func (singleUseTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.Close = true
+	return http.DefaultTransport.RoundTrip(request)
+}
+
 // providerKey is one signing key of an identity provider.
 type providerKey struct {
 	verifier *oidc.IDTokenVerifier
@@ -100,7 +112,7 @@ func (p *providerKeys) refreshKeys() error {
 func (p *providerKeys) fetchKeys() (keys []crypto.PublicKey, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), providerTimeout)
 	defer cancel()
-	provider, err := oidc.NewProvider(ctx, p.settings.issuer)
+	provider, err := oidc.NewProvider(oidc.ClientContext(ctx, providerClient), p.settings.issuer)
 	if err == nil {
 		p.metadata = providerMetadata{}
 		err = provider.Claims(&p.metadata)
@@ -127,7 +139,7 @@ func fetchJSON(ctx context.Context, url string, target any) error {
 		return err
 	}
 	request.Header.Set("Cache-Control", "no-cache")
-	response, err := http.DefaultClient.Do(request)
+	response, err := providerClient.Do(request)
 	if err != nil {
 		return err
 	}
