@@ -79,12 +79,15 @@ func measureLargestStore(dataDirectory string) uint64 {
 }
 
 // listKeptStores returns the corrupt stores of directory, which is no symbolic link.
-func listKeptStores(directory string) (paths []string) {
-	for _, prefix := range []string{directory + quarantineInfix, filepath.Join(directory, innerQuarantinePrefix)} {
-		for _, info := range listEntries(filepath.Dir(prefix)) {
-			if path := filepath.Join(filepath.Dir(prefix), info.Name()); strings.HasPrefix(path, prefix) {
-				paths = append(paths, path)
-			}
+func listKeptStores(directory string) []string {
+	return append(listPathsWithPrefix(directory+quarantineInfix), listPathsWithPrefix(filepath.Join(directory, innerQuarantinePrefix))...)
+}
+
+func listPathsWithPrefix(prefix string) (paths []string) {
+	parent, namePrefix := filepath.Split(prefix)
+	for _, info := range listEntries(parent + ".") {
+		if strings.HasPrefix(info.Name(), namePrefix) {
+			paths = append(paths, parent+info.Name())
 		}
 	}
 	return paths
@@ -93,11 +96,11 @@ func listKeptStores(directory string) (paths []string) {
 // listEarlierStores returns the corrupt and the unconverted stores. The node creates none while its machine runs.
 func listEarlierStores(dataDirectory string) []string {
 	directory := resolveLinkTarget(dataDirectory)
-	paths := listKeptStores(directory)
-	for _, info := range listEntries(directory) {
-		if strings.HasPrefix(info.Name(), unconvertedPrefix) {
-			paths = append(paths, filepath.Join(directory, info.Name()))
-		}
+	paths := append(listKeptStores(directory), listPathsWithPrefix(filepath.Join(directory, unconvertedPrefix))...)
+	// A link may replace a directory that had corrupt stores beside it.
+	link := strings.TrimRight(dataDirectory, "/")
+	if _, err := os.Readlink(link); err == nil {
+		return append(listPathsWithPrefix(link+quarantineInfix), paths...)
 	}
 	return paths
 }

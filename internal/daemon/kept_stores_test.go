@@ -3,6 +3,7 @@ package daemon
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"pinegate.example/cordon/internal/require"
@@ -17,5 +18,17 @@ func TestLargestStoreIncludesKeptStores(t *testing.T) {
 		if actual := measureLargestStore(filepath.Join(root, "data")); actual != expected {
 			t.Errorf("with %s the largest store has %d bytes, expected %d", name, actual, expected)
 		}
+	}
+}
+
+func TestEarlierStoresIncludeThoseBesideALinkAndItsTarget(t *testing.T) {
+	root := require.Value(filepath.EvalSymlinks(t.TempDir()))
+	expected := []string{filepath.Join(root, "data.corrupt-1"), filepath.Join(root, "disk", "moved.corrupt-2")}
+	for _, path := range append([]string{filepath.Join(root, "disk", "moved")}, expected...) {
+		require.NoError(t, os.MkdirAll(path, 0o700))
+	}
+	require.NoError(t, os.Symlink("disk/moved", filepath.Join(root, "data")))
+	if actual := listEarlierStores(filepath.Join(root, "data")); !slices.Equal(actual, expected) {
+		t.Errorf("the earlier stores are %q, expected %q", actual, expected)
 	}
 }
