@@ -143,7 +143,7 @@ func (d *Database) openSQLite(path string) error {
 	const settings = "_pragma=busy_timeout(60000)&_pragma=journal_mode(WAL)&_pragma=synchronous(NORMAL)&_pragma=cache_size(-65536)&_txlock=immediate"
 	if d.connections, err = sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path, RawQuery: settings}).String()); err == nil {
 		d.eraser = &sqliteEraser{connections: d.connections}
-		d.eraser.checkpointer, err = sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path, RawQuery: "_pragma=busy_timeout(100)"}).String())
+		d.eraser.checkpointer, err = sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path}).String())
 	}
 	return err
 }
