@@ -39,7 +39,7 @@ func (r *callRecords) BindKeys(keys []script.Key) error {
 func (r *callRecords) checkKeys(keys []script.Key) error {
 	byteCount := 0
 	for _, key := range keys {
-		if err := checkDependency(r.call, key.Collection); err != nil {
+		if err := r.fixture.checkDependency(r.call, key.Collection); err != nil {
 			return err
 		}
 		if byteCount += len(key.Name); key.Channel != "" {

@@ -37,18 +37,20 @@ type fixture struct {
 	position     uint64
 	// ownNames are the empty name and the collection of every call so far. They share their records, which are stored under each.
 	ownNames []string
+	// declaredMembers is by collection.
+	declaredMembers map[string][]string
 }
 
 type builtinFunc = func(*starlark.Thread, *starlark.Builtin, starlark.Tuple, []starlark.Tuple) (starlark.Value, error)
 
 func newFixture(contractName string, program *script.Program, result *Result) starlark.Value {
-	f := &fixture{contractName: contractName, program: program, result: result, records: make(map[recordKey]string), ownNames: []string{""}}
+	f := &fixture{contractName: contractName, program: program, result: result, records: make(map[recordKey]string), ownNames: []string{""}, declaredMembers: map[string][]string{}}
 	members := make(starlark.StringDict)
 	for name, run := range map[string]builtinFunc{
 		"call": f.callContract, "expect_refusal": f.callContract, "expect_failure": f.callContract,
 		"get": f.getRecord, "get_json": f.getRecord, "put": f.putRecord, "put_json": f.putRecord,
 		"receive": f.receiveMessage, "expect_rejection": f.receiveMessage, "settle": f.settleMessage,
-		"assert_equal": assertEqual, "assert_contains": assertContains,
+		"assert_equal": assertEqual, "assert_contains": assertContains, "set_members": f.setMembers,
 	} {
 		members[name] = starlark.NewBuiltin(name, run)
 	}
