@@ -154,7 +154,7 @@ func (d *Directory) RevokeClients(names, keys []string, outputPath string) ([]Is
 			return err
 		}
 		hasStartedRecords = true
-		return d.recordRevocations(revoked)
+		return errors.Join(d.recordRevocations(revoked), d.renewIdentity())
 	})
 	if err != nil && hasStartedRecords {
 		return nil, fmt.Errorf("%w; the clients may be recorded as revoked, so repeat the command", err)

@@ -46,6 +46,14 @@ func (d *Directory) ResumeClients() error {
 	return daemon.WriteIdentityFile(d.path)
 }
 
+// renewIdentity makes every earlier backup of the original directory count as a copy, also once it is written over that directory.
+func (d *Directory) renewIdentity() error {
+	if isOriginal, err := daemon.IsOriginalDirectory(d.path); err != nil || !isOriginal {
+		return err
+	}
+	return daemon.WriteIdentityFile(d.path)
+}
+
 // addMissingIdentity makes a directory of v0.3.0 count as the original from its first update on.
 func (d *Directory) addMissingIdentity() error {
 	if !durable.IsAbsent(filepath.Join(d.path, daemon.IdentityFileName)) {

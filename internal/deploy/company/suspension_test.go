@@ -84,3 +84,25 @@ func TestRestoreListsLostPurgesAndSuspendsEarlierClients(t *testing.T) {
 	})
 	c.requireSuspension("restore", true)
 }
+
+// "cp" and "rsync" keep the inode of the identity file.
+func TestRestoreFromBackupWrittenOverDirectorySuspendsClients(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	lost, path := c.readConfig("a-s0-orderer0"), filepath.Join(c.root, "a", daemon.IdentityFileName)
+	revokeClient := func(keyByte string) {
+		c.runSteps("a", func(d *Directory) error {
+			_, err := d.RevokeClients(nil, []string{strings.Repeat(keyByte, 32)}, filepath.Join(t.TempDir(), "revocation.json"))
+			return err
+		})
+	}
+	backup := require.Value(os.ReadFile(path))
+	revokeClient("ab")
+	c.restoreOrderer("original", lost)
+	c.requireSuspension("original", false)
+
+	c.requireNoError(os.WriteFile(path, backup, 0o600))
+	revokeClient("cd") // A copy stays one.
+	c.restoreOrderer("copy", lost)
+	c.requireSuspension("copy", true)
+}
