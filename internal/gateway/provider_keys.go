@@ -5,10 +5,12 @@ import (
 	"context"
 	"crypto"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,13 +30,14 @@ const (
 	maxKeySetBytes = 1 << 20
 )
 
-// providerClient opens a connection for each request. A timeout does not close one of HTTP/2, so after
+// providerTransport opens a connection for each request. A timeout does not close one of HTTP/2, so after
 // a silent failure of that connection every fetch would time out until the kernel gives it up.
-var providerClient = &http.Client{Transport: singleUseTransport{}}
+type providerTransport struct{ requiresTLS bool }
 
-type singleUseTransport struct{}
-
-func (singleUseTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+func (t providerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if t.requiresTLS && request.URL.Scheme != "https" {
+		return nil, errors.New("the issuer uses https, and this URL does not")
+	}
 	request = request.Clone(request.Context())
 	request.Close = true
 	return http.DefaultTransport.RoundTrip(request)
@@ -112,6 +115,7 @@ func (p *providerKeys) refreshKeys() error {
 func (p *providerKeys) fetchKeys() (keys []crypto.PublicKey, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), providerTimeout)
 	defer cancel()
+	providerClient := &http.Client{Transport: providerTransport{requiresTLS: strings.HasPrefix(strings.ToLower(p.settings.issuer), "https:")}}
 	provider, err := oidc.NewProvider(oidc.ClientContext(ctx, providerClient), p.settings.issuer)
 	if err == nil {
 		p.metadata = providerMetadata{}
@@ -121,8 +125,11 @@ func (p *providerKeys) fetchKeys() (keys []crypto.PublicKey, _ error) {
 		return nil, fmt.Errorf("the discovery of the identity provider has failed: %w", err)
 	}
 	var keySet struct{ Keys []json.RawMessage }
-	if err := fetchJSON(ctx, p.metadata.KeysURL, &keySet); err != nil {
+	if err := fetchJSON(ctx, providerClient, p.metadata.KeysURL, &keySet); err != nil {
 		return nil, fmt.Errorf("the identity provider's keys are unavailable: %w", err)
+	}
+	if keySet.Keys == nil {
+		return nil, errors.New(`the identity provider's key set has no member "keys"`)
 	}
 	for _, encoded := range keySet.Keys {
 		// RFC 7517 says to ignore a key of an unknown type.
@@ -133,7 +140,7 @@ func (p *providerKeys) fetchKeys() (keys []crypto.PublicKey, _ error) {
 	return keys, nil
 }
 
-func fetchJSON(ctx context.Context, url string, target any) error {
+func fetchJSON(ctx context.Context, providerClient *http.Client, url string, target any) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err

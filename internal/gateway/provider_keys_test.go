@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 
@@ -42,3 +44,34 @@ func TestProviderRequestsReuseNoConnection(t *testing.T) {
 }
 
 type testConnectionKey struct{}
+
+type roundTripFunc func(*http.Request) (*http.Response, error)
+
+func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
+
+func TestFetchRefusesUnauthenticatedOrMissingKeySet(t *testing.T) {
+	transport := http.DefaultTransport
+	defer func() { http.DefaultTransport = transport }()
+	for keysURL, expectedError := range map[string]string{
+		"https://provider.test/empty": "", "http://provider.test/empty": "uses https", "https://provider.test/moved": "uses https", "https://provider.test/error": "no member",
+	} {
+		http.DefaultTransport = roundTripFunc(func(request *http.Request) (*http.Response, error) {
+			recorder := httptest.NewRecorder()
+			switch request.URL.Path {
+			case "/empty":
+				_, _ = recorder.WriteString(`{"keys": []}`)
+			case "/moved":
+				http.Redirect(recorder, request, "http://provider.test/empty", http.StatusFound)
+			case "/error":
+				_, _ = recorder.WriteString(`{"error": "maintenance"}`)
+			default:
+				_, _ = fmt.Fprintf(recorder, `{"issuer": %q, "jwks_uri": %q}`, testIssuer, keysURL)
+			}
+			return recorder.Result(), nil
+		})
+		_, err := (&providerKeys{settings: &oidcSettings{issuer: testIssuer}}).fetchKeys()
+		if (err == nil) != (expectedError == "") || !strings.Contains(fmt.Sprint(err), expectedError) {
+			t.Errorf("%s: the error is %v, expected %q", keysURL, err, expectedError)
+		}
+	}
+}
