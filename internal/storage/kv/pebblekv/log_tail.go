@@ -80,6 +80,8 @@ type logTail struct {
 	mutex sync.Mutex
 	// The owner of the tail uses the other fields without the mutex.
 	isOwned bool
+	// needsWipe makes the owner's release overwrite every sector.
+	needsWipe bool
 
 	file      vfs.File
 	id        uint32
@@ -127,10 +129,28 @@ func (t *logTail) acquire(base tailBase) (isAcquired bool) {
 }
 
 // release ends the ownership. A full sync must have covered every byte in the tail.
-func (t *logTail) release() {
+func (t *logTail) release() error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.isOwned = false
+	return t.wipeIfNeeded()
+}
+
+// requestWipe overwrites every sector, at once or when the present log closes. A short tail leaves the later sectors of a longer one.
+func (t *logTail) requestWipe() error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.needsWipe = t.file != nil
+	return t.wipeIfNeeded()
+}
+
+func (t *logTail) wipeIfNeeded() error {
+	if !t.needsWipe || t.isOwned {
+		return nil
+	}
+	t.needsWipe, t.base, t.nextIndex = false, tailBase{}, 0
+	defer func() { t.buffer = nil }()
+	return t.writeSectors(nil, tailSectorCount)
 }
 
 func (t *logTail) canAppend(byteCount int) bool {

@@ -1,6 +1,7 @@
 package pebblekv
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -219,4 +220,27 @@ func TestBackupAndReadOnlyStoreHaveBatchesOfLogTail(t *testing.T) {
 	require.NoError(t, errors.Join(checkBatchPrefix(backup, 3), backup.Close()))
 	options.IsReadOnly = true
 	require.NoError(t, runOnStore(killedDirectory, options, func(store *Store) error { return checkBatchPrefix(store, 3) }))
+}
+
+// The secret is in the last write of a long tail, which no later tail reaches.
+func TestRewriteOverwritesLogTail(t *testing.T) {
+	disk, secret := vfs.NewCrashableMem(), []byte("diagnosis-of-the-patient")
+	store := openWithLogTail(t, disk)
+	for index := range 20 {
+		syncBatch(t, store, index, 100)
+	}
+	var write, deletion kv.Batch
+	write.Set([]byte("secret"), 0, bytes.Repeat(secret, 4))
+	deletion.Delete([]byte("secret"), 0)
+	require.NoError(t, errors.Join(store.Apply(&write), store.Sync(), store.Apply(&deletion), store.Sync()))
+	if !bytes.Contains(readLogTail(disk), secret) {
+		t.Fatalf("%s lacks the value before the rewrite", logTailName)
+	}
+	require.NoError(t, store.rewriteFiles(t.Context()))
+	if bytes.Contains(readLogTail(disk), secret) {
+		t.Errorf("%s has the deleted value after the rewrite", logTailName)
+	}
+	syncBatch(t, store, 20, 100)
+	syncBatch(t, store, 21, 100)
+	require.NoError(t, errors.Join(checkCrashedDisk(disk.CrashClone(vfs.CrashCloneCfg{}), 22), store.Close()))
 }

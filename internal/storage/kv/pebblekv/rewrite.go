@@ -89,8 +89,9 @@ func (s *Store) rewriteFiles(ctx context.Context) error {
 	return errors.Join(err, syncPath(s.fileSystem, s.directory))
 }
 
-// replaceWriteAheadLogs flushes until every present log is deleted. Each flush takes the oldest one that Pebble keeps for reuse.
+// replaceWriteAheadLogs flushes until every present log is deleted, and its copy in LOG-TAIL overwritten. Each flush takes the oldest one that Pebble keeps for reuse.
 func (s *Store) replaceWriteAheadLogs(ctx context.Context) error {
+	s.reporter.stopOnError(s.tail.requestWipe())
 	// This waits for any reuse that began before the rewrite, and renames a log.
 	if err := s.database.Flush(); err != nil {
 		return convertError(err)

@@ -49,7 +49,7 @@ func (l *writeAheadLog) syncAndReleaseTail() {
 	l.finishSync(l.File.SyncData())
 	if l.ownsTail {
 		l.ownsTail = false
-		l.tail.release()
+		l.fileSystem.reporter.stopOnError(l.tail.release())
 	}
 }
 
