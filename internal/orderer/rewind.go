@@ -44,12 +44,46 @@ func ApplyRestorePlan(store kv.Store, directory *ledger.Directory, self ledger.N
 	} else {
 		r.batch.Delete(r.buildKey(keyCheckpoint), 0)
 	}
+	var err error
 	if plan.Restart != nil {
-		if err := r.restartLog(self, plan.Restart); err != nil {
-			return err
-		}
+		err = r.restartLog(self, plan.Restart)
+	} else {
+		err = r.deleteAbandonedBlocks()
+	}
+	if err != nil {
+		return err
 	}
 	return errors.Join(store.Apply(&r.batch), store.Sync())
+}
+
+// deleteAbandonedBlocks covers the restart of an earlier plan, which this one has replaced before the orderer ran.
+// The orderer then fetches that restart like an ordinary block. Others may have voted since, so it gets no new voting record.
+func (r *rewinder) deleteAbandonedBlocks() error {
+	committedHeight, err := r.readLastHeight(keyCommit)
+	if err != nil || len(r.collection.Restarts) == 0 {
+		return err
+	}
+	tip, err := recordReader{r.source, r.parameters, r.collection.CopyWithoutRestarts()}.readHeader(committedHeight)
+	if err != nil {
+		return err
+	}
+	restart := r.collection.Restarts.FindFirstAfter(tip.GetLastPosition())
+	if restart == nil {
+		return nil
+	}
+	hasAbandonedBlock := false
+	err = r.scanRecords(keyBlock, binary.BigEndian.AppendUint64(nil, restart.Height+1), func(kv.Entry) (bool, error) {
+		hasAbandonedBlock = true
+		return false, nil
+	})
+	if err != nil || !hasAbandonedBlock {
+		return err
+	}
+	kept, err := r.readHeader(min(committedHeight, restart.Height))
+	if err != nil {
+		return err
+	}
+	return r.deleteBlocksAfter(kept)
 }
 
 // restartLog deletes the abandoned blocks. An orderer of the seat that has the restart's parent also commits the

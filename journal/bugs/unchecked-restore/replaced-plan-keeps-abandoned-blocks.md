@@ -1,0 +1,13 @@
+# An orderer whose restore plan was replaced could not start
+
+**Found by** a model that read the code, and reproduced in a test of one cluster.
+
+**Symptom.** An orderer had not run since a restore with a restart, and gave no report to a second restore. The second plan needed no restart, so the orderer kept its abandoned blocks, and stopped at each start.
+
+**Cause.** Only the plan that carried the restart's block deleted those blocks. Executors already took the restart from their configuration.
+
+**Fix.** Every plan deletes the blocks that a restart in the configuration has abandoned. The orderer keeps its voting record, and fetches the restart's block from its cluster.
+
+**Cost.** None.
+
+**Test.** `TestPlanWithoutRestartDeletesBlocksThatAnEarlierOneAbandoned`.
