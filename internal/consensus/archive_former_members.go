@@ -31,7 +31,7 @@ func (a *Archive) noteFormerVoterStatus(from ledger.NodeID, status *wire.Status)
 		return
 	}
 	voter := a.formerVoters[from]
-	if voter.committedHeight, voter.hasStatus = status.CommittedHeight, true; status.Ended {
+	if voter.committedHeight, voter.hasStatus = status.CommittedHeight, true; status.Ended || status.Request == archiveRequest {
 		voter.committedHeight = math.MaxUint64
 	}
 	a.formerVoters[from] = voter

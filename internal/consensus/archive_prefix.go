@@ -69,8 +69,15 @@ func (a *Archive) handleOmittedMessage(from ledger.NodeID, message *wire.Message
 		})
 		return
 	}
-	// An archive asks even if it has the prefix: each side has then omitted the other.
-	if status := message.GetStatus(); isLoaded && status.GetRequest() == archiveRequest || isKnown && status.GetRequest() != 0 && status.CommittedHeight < lastHeight {
+	switch status := message.GetStatus(); {
+	case isLoaded && status.GetRequest() == archiveRequest:
+		// Each side has omitted the other. One with the longer prefix would wait for good, unless it gets a request that only an archive sends.
+		if status.CommittedHeight > a.prefix.lastHeight && a.SharesDependent(from.Cluster().Company) {
+			a.sendPrefix(archiveRequest, from)
+		} else {
+			a.sendPrefix(0, from)
+		}
+	case isKnown && status.GetRequest() != 0 && status.CommittedHeight < lastHeight:
 		a.sendPrefix(0, from)
 	}
 }

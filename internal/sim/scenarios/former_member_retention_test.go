@@ -141,3 +141,29 @@ func TestPartitionedMemberLearnsOfEpochsBeforeItsRemoval(t *testing.T) {
 	s.Network.Heal()
 	s.requireApplied(s.submitAdd(4, partners, 0))
 }
+
+// Both halves close all without the other. The second half has no finalization of the last block, and never fetches one.
+func TestMembersThatOmitEachOtherAwaitNoBlock(t *testing.T) {
+	s := startSingleNodeTiers(t, ledger.Format4, "a+b+c+d+e+f", "a+b+c+d")
+	s.SendObservers = nil
+	all := s.FindCollection("a+b+c+d+e+f")
+	s.commitBlocks(all, 3)
+	s.runFor(time.Second)
+	s.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
+		return to.Cluster().Company > 3 && message.GetVotes().GetKind() == wire.VoteKind_VOTE_KIND_FINALIZE
+	}
+	height := s.getCommittedTip(all).Height
+	s.submitAdd(1, all, 0)
+	s.runUntil("the block at a", func() bool { return s.getStatus(firstCluster.Orderer(0), all).Height > height })
+	s.Isolate(s.listCompanyNodes(4, 5, 6), simnet.PartitionSilent)
+	s.isDropped = nil
+	s.ChangeMembership(all, newClosure(4, 5, 6))
+	s.ChangeMembership(all, newClosure(1, 2, 3))
+	s.runUntil("both closures", func() bool {
+		return s.getStatus(firstCluster.Orderer(0), all).IsClosed && s.getStatus(ledger.ClusterID{Company: 4}.Orderer(0), all).IsClosed
+	})
+	s.Network.Heal()
+	s.retainLogs(1)
+	s.passLogRetention(all)
+	s.waitForPruningAt(all, 1)
+}
