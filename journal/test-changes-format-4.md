@@ -117,3 +117,9 @@ Format 4 makes such a call [check its earlier shard](bugs/retry-identity/modifie
 With `-discard-unsynced`, the gateways and the mirror kept running while the image with their files was unmounted. In one run, two gateways saw that their token files were missing, and replaced the tokens as documented.
 The checker then reported 401 as a violation. The mirror's open database would have prevented the unmount, had the mirror opened it before the first round killed the nodes.
 Their files are now outside the image. No check or fault of a node has changed.
+
+## Closures in a cycle, and the hold of a closed copy
+
+`TestRandomMembershipSequences` let a removed company close one collection of a cycle and keep the other, which the command [now refuses](bugs/membership-source/closure-waits-for-cycle.md). It now closes all or none of a cycle.
+Its seeds from 33 on also submit departures, and every fifth of those deletes blocks. `TestClosedCopyKeepsItsHoldForTheJoinWindow` required that a hold end after 30 days, [which lost data](bugs/membership-source/closure-ends-hold-of-late-member.md).
+Its replacement requires that the hold outlast 60 days, and that the company's approval lead to the erasure.

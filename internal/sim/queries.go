@@ -64,7 +64,7 @@ func (c *Client) submitKeyedBody(collection *ledger.Collection, body *wire.Trans
 	shard, isCrossShard := t.body.Locate(w.Parameters.ShardCount)
 	r := c.newRequest(collection, shard, isCrossShard)
 	r.transactions, r.draft.Transactions = []*Transaction{t}, []*contract.Transaction{t.body}
-	if t.body.HasCall() && t.body.FindFirstCall().Function == contract.DeliveryFunction {
+	if function := t.body.FindFirstCall().GetFunction(); function == contract.DeliveryFunction || function == contract.DepartureFunction {
 		r.draft.ExtraSteps = deliveryExtraSteps
 	}
 	c.sendRequest(r)

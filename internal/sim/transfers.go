@@ -150,7 +150,8 @@ func (c *Channel) submitCall(company ledger.CompanyID, end int, function string,
 		switch result := &receipt.Result; {
 		case result.Verdict == wire.Verdict_VERDICT_APPLIED:
 			onApplied()
-		case result.Reason != wire.Reason_REASON_COLLECTION_CLOSED && !strings.Contains(result.Message, "was removed from the collection"):
+		case result.Reason == wire.Reason_REASON_COLLECTION_CLOSED:
+		case !strings.Contains(result.Message, "was removed from the collection") && !strings.Contains(result.Message, "has left the other end"):
 			c.world.ReportViolation("%s of company %d in %s was refused: %s %s", function, company, name, result.Reason, result.Message)
 		}
 	})
@@ -169,41 +170,88 @@ func (c *Channel) ShipLot(company ledger.CompanyID, source int) {
 func (c *Channel) RelayLot(signer ledger.CompanyID, lot Lot) {
 	source, destination := lot.Source, 1-lot.Source
 	c.readMessage(signer, source, c.ends[source].BuildOutboxKey(lot.Name), func(sent *wire.MessageRecord, attestation *wire.MessageAttestation) {
-		c.submitDelivery(signer, destination, &wire.MessageDelivery{Nonce: sent.Nonce, Data: sent.Data, Attestation: attestation}, func() {
+		c.submitDelivery(signer, destination, contract.DeliveryFunction, &wire.MessageDelivery{Nonce: sent.Nonce, Data: sent.Data, Attestation: attestation}, func() {
 			c.readMessage(signer, destination, channel.BuildInboxKey(sent.Id), func(received *wire.MessageRecord, attestation *wire.MessageAttestation) {
 				verdict := &wire.MessageDelivery{Nonce: sent.Nonce, Data: sent.Data, Name: lot.Name, Verdict: received.Verdict, Attestation: attestation}
-				c.submitDelivery(signer, source, verdict, func() {})
+				c.submitDelivery(signer, source, contract.DeliveryFunction, verdict, func() {})
 			})
 		})
 	})
 }
 
-func (c *Channel) submitDelivery(signer ledger.CompanyID, end int, delivery *wire.MessageDelivery, onApplied func()) {
+func (c *Channel) submitDelivery(signer ledger.CompanyID, end int, function string, delivery *wire.MessageDelivery, onApplied func()) {
 	delivery.Address = c.ends[end].GetAddress()
-	c.submitCall(signer, end, contract.DeliveryFunction, fmt.Appendf(nil, "%q", base64.StdEncoding.EncodeToString(wire.Encode(delivery))), onApplied)
+	c.submitCall(signer, end, function, fmt.Appendf(nil, "%q", base64.StdEncoding.EncodeToString(wire.Encode(delivery))), onApplied)
 }
 
 // readMessage calls onAttested only if the cluster of signer attests a record under key.
 func (c *Channel) readMessage(signer ledger.CompanyID, end int, key []byte, onAttested func(*wire.MessageRecord, *wire.MessageAttestation)) {
-	shard := uint32(ledger.ComputeShard(key, c.world.Parameters.ShardCount))
-	body := &wire.Transaction{Inspection: &wire.Inspection{}, Query: &wire.Query{Shard: shard, Kind: &wire.Query_Get{Get: &wire.GetQuery{Keys: [][]byte{key}}}}}
-	c.submitRequest(signer, end, body, func(receipt *submission.Receipt) {
-		if receipt.Result.Reason == wire.Reason_REASON_COLLECTION_CLOSED {
-			return
-		}
-		page, record := &wire.QueryPage{}, &wire.MessageRecord{}
-		if len(receipt.Result.Values) != 1 || page.UnmarshalVT(receipt.Result.Values[0].Data) != nil {
-			c.world.ReportViolation("the query of a message in %s has no page: %s", c.Collections[end].Name, receipt.Result.Reason)
-			return
-		}
+	c.queryAttestation(signer, end, [][]byte{key}, func(page *wire.QueryPage, attestation *wire.MessageAttestation) {
+		record := &wire.MessageRecord{}
 		if rows, err := query.AppendRows(nil, page); err != nil || len(rows) != 1 || record.UnmarshalVT(rows[0].Data) != nil {
 			c.world.ReportViolation("the query of a message in %s has a malformed page", c.Collections[end].Name)
-		} else if len(page.MessagePaths) == 1 && len(page.MessagePaths[0]) > 0 {
+		} else if attestation != nil {
+			onAttested(record, attestation)
+		}
+	})
+}
+
+// queryAttestation gets keys from the shard of the last one, and passes onPage that key's attestation or nil. A closed copy may refuse the query.
+func (c *Channel) queryAttestation(signer ledger.CompanyID, end int, keys [][]byte, onPage func(*wire.QueryPage, *wire.MessageAttestation)) {
+	lastIndex := len(keys) - 1
+	shard := uint32(ledger.ComputeShard(keys[lastIndex], c.world.Parameters.ShardCount))
+	body := &wire.Transaction{Inspection: &wire.Inspection{}, Query: &wire.Query{Shard: shard, Kind: &wire.Query_Get{Get: &wire.GetQuery{Keys: keys}}}}
+	c.submitRequest(signer, end, body, func(receipt *submission.Receipt) {
+		switch page := (&wire.QueryPage{}); {
+		case receipt.Result.Reason == wire.Reason_REASON_COLLECTION_CLOSED:
+		case len(receipt.Result.Values) != 1 || page.UnmarshalVT(receipt.Result.Values[0].Data) != nil:
+			c.world.ReportViolation("the query of a message in %s has no page: %s", c.Collections[end].Name, receipt.Result.Reason)
+		case len(page.MessagePaths) != len(keys) || len(page.MessagePaths[lastIndex]) == 0:
+			onPage(page, nil)
+		default:
 			message := receipt.GetMessage()
-			onAttested(record, &wire.MessageAttestation{
-				Company: uint32(signer), Shard: shard, Path: page.MessagePaths[0], FirstReleaseKeys: c.world.buildSigner(signer).FirstReleaseKeys,
+			onPage(page, &wire.MessageAttestation{
+				Company: uint32(signer), Shard: shard, Path: page.MessagePaths[lastIndex], FirstReleaseKeys: c.world.buildSigner(signer).FirstReleaseKeys,
 				StatementDigest: new(ledger.ComputeStatementDigest(message.Statement))[:], Signature: message.Signature, KeyCertificate: message.KeyCertificate,
 			})
+		}
+	})
+}
+
+// RelayDeparture submits the departure of signer from the end with the index destination to the other end, if its copy attests one.
+// It then asks that end to refund each of its open lots, also those that signer has attested.
+func (c *Channel) RelayDeparture(signer ledger.CompanyID, destination int) {
+	source := 1 - destination
+	c.queryAttestation(signer, destination, [][]byte{c.ends[destination].BuildDepartureKey()}, func(_ *wire.QueryPage, attestation *wire.MessageAttestation) {
+		if attestation == nil {
+			return
+		}
+		c.submitDelivery(signer, source, contract.DepartureFunction, &wire.MessageDelivery{Attestation: attestation}, func() {
+			c.world.Counters["transfer/departure"]++
+			for _, lot := range c.Lots {
+				if lot.Source == source {
+					c.requestRefund(signer, lot)
+				}
+			}
+		})
+	})
+}
+
+// requestRefund reads the lot's message with a scan, since the source answers no get of a departed signer.
+func (c *Channel) requestRefund(signer ledger.CompanyID, lot Lot) {
+	key := c.ends[lot.Source].BuildOutboxKey(lot.Name)
+	scan := &wire.Query{Shard: uint32(ledger.ComputeShard(key, c.world.Parameters.ShardCount)), Kind: &wire.Query_Scan{Scan: &wire.ScanQuery{Prefix: key}}}
+	c.submitRequest(signer, lot.Source, &wire.Transaction{Inspection: &wire.Inspection{}, Query: scan}, func(receipt *submission.Receipt) {
+		page, sent := &wire.QueryPage{}, &wire.MessageRecord{}
+		if len(receipt.Result.Values) != 1 || page.UnmarshalVT(receipt.Result.Values[0].Data) != nil {
+			c.world.ReportViolation("the scan of a message in %s has no page: %s", c.Collections[lot.Source].Name, receipt.Result.Reason)
+			return
+		}
+		// A lot that was refused has no message, and a settled one has no nonce.
+		rows, err := query.AppendRows(nil, page)
+		if err == nil && len(rows) > 0 && string(rows[0].Key) == string(key) && sent.UnmarshalVT(rows[0].Data) == nil && len(sent.Nonce) > 0 {
+			rejection := &wire.MessageDelivery{Nonce: sent.Nonce, Data: sent.Data, Name: lot.Name, Verdict: wire.MessageVerdict_MESSAGE_VERDICT_REJECTED}
+			c.submitDelivery(signer, lot.Source, contract.DeliveryFunction, rejection, func() { c.world.Counters["transfer/refund-request"]++ })
 		}
 	})
 }

@@ -16,7 +16,7 @@ import (
 
 var (
 	sequenceFirstSeed = flag.Uint64("membership-first-seed", 1, "the first seed of TestRandomMembershipSequences")
-	sequenceSeedCount = flag.Uint64("membership-seeds", 32, "its number of seeds")
+	sequenceSeedCount = flag.Uint64("membership-seeds", 36, "its number of seeds")
 )
 
 const (
@@ -24,6 +24,8 @@ const (
 	maxChangeAttempts  = 100_000
 	// The seeds from firstSeedWithTransfers on also move lots between collections.
 	firstSeedWithTransfers = 17
+	// The seeds from firstSeedWithDepartures on also submit departures, and every fifth of them deletes blocks.
+	firstSeedWithDepartures = 33
 	// sequenceRetention exceeds an outage, after which a client must still get the receipt for its retry.
 	sequenceRetention = 30 * time.Second
 )
@@ -40,6 +42,11 @@ type membershipSequence struct {
 	// closers has the last members of each closed collection.
 	closers  map[ledger.CollectionID][]ledger.CompanyID
 	channels []*sim.Channel
+	// hasDepartures enables relayDepartures. After the change with the index pruningStep, the log retention deletes blocks.
+	hasDepartures bool
+	pruningStep   int
+	// lastChanged is the collection of the last change.
+	lastChanged *ledger.Collection
 }
 
 func newMembershipSequence(s *scenario) *membershipSequence {
@@ -48,7 +55,7 @@ func newMembershipSequence(s *scenario) *membershipSequence {
 	q := &membershipSequence{
 		scenario: s, members: map[ledger.CollectionID][]ledger.CompanyID{}, founders: map[ledger.CollectionID][]ledger.CompanyID{},
 		seatOwners: map[ledger.CollectionID][]ledger.CompanyID{}, unclosed: map[ledger.CompanyID][]ledger.CollectionID{},
-		closers: map[ledger.CollectionID][]ledger.CompanyID{},
+		closers: map[ledger.CollectionID][]ledger.CompanyID{}, pruningStep: -1,
 	}
 	for _, c := range s.Collections {
 		q.members[c.ID], q.founders[c.ID], q.seatOwners[c.ID] = c.ListMembers(), c.ListMembers(), c.ListMembers()
@@ -211,6 +218,7 @@ func (q *membershipSequence) applyRandomChange() {
 			kind, isApplied = "addition", q.addCompany(collection, company)
 		}
 		if isApplied {
+			q.lastChanged = collection
 			q.t.Logf("at %v: %s in %s, company %d", q.Network.GetElapsed(), kind, collection.Name, company)
 			return
 		}
@@ -220,14 +228,23 @@ func (q *membershipSequence) applyRandomChange() {
 // closeLostCollections lets the removed companies close their copies, where no dependent keeps them from it.
 func (q *membershipSequence) closeLostCollections() {
 	for _, company := range q.listCompanies() {
+		others := slices.DeleteFunc(q.listCompanies(), func(other ledger.CompanyID) bool { return other == company })
+		// Lost collections that read each other are closed one after the other here, and in one step by the command.
+		lost, isCycleClosing := slices.Clone(q.unclosed[company]), false
+		isKept := func(other *ledger.Collection) bool { return !slices.Contains(lost, other.ID) }
 		q.unclosed[company] = slices.DeleteFunc(q.unclosed[company], func(id ledger.CollectionID) bool {
-			others := slices.DeleteFunc(q.listCompanies(), func(other ledger.CompanyID) bool { return other == company })
-			closure, err := q.GetOperator(company).Member.BuildMembershipChange(q.findCurrent(company, id), others, true)
-			if err != nil || q.Random.IntN(3) == 0 {
+			member, collection := q.GetOperator(company).Member, q.findCurrent(company, id)
+			closure, err := member.BuildMembershipChange(collection, others, true)
+			if err != nil {
 				return false
 			}
-			q.t.Logf("company %d closes %s", company, q.findCurrent(company, id).Name)
-			q.ChangeMembership(q.findCurrent(company, id), closure)
+			cycle := member.ListOpenCycle(collection, closure)
+			if slices.ContainsFunc(cycle, isKept) || !isCycleClosing && q.Random.IntN(3) == 0 {
+				return false
+			}
+			isCycleClosing = isCycleClosing || len(cycle) > 0
+			q.t.Logf("company %d closes %s", company, collection.Name)
+			q.ChangeMembership(collection, closure)
 			return true
 		})
 	}
@@ -259,13 +276,37 @@ func (q *membershipSequence) waitForConvergence() {
 	}
 }
 
+// pruneLastChanged extends an open collection until its members have deleted the block of its last change. The company
+// that the change has removed may still be stopped, and holds that deletion back until it has the blocks that it needs.
+func (q *membershipSequence) pruneLastChanged() {
+	collection, members := q.lastChanged, q.members[q.lastChanged.ID]
+	if len(members) == 0 {
+		return
+	}
+	q.retainLogs(members...)
+	q.requireNoError(q.GetOperator(members[0]).ReissueProfiles())
+	changeHeight := uint64(len(q.ListHeaders(collection)) - 1)
+	for range prunableHeight {
+		q.awaitReceipt(q.submitAdd(members[0], collection, 0))
+	}
+	q.restartNodes()
+	q.requireNoError(q.RunUntil(sim.ConvergenceTimeout, "the deletion of blocks of "+collection.Name, func() bool {
+		return !slices.ContainsFunc(members, func(company ledger.CompanyID) bool {
+			return q.getStatus(ledger.ClusterID{Company: company}.Orderer(0), collection).FirstHeight <= changeHeight
+		})
+	}))
+}
+
 func (q *membershipSequence) runSteps() {
-	for range changesPerSequence {
+	for step := range changesPerSequence {
 		for _, transaction := range q.submitReads(0) {
 			q.requireApplied(transaction)
 		}
 		q.startTransfers()
 		q.applyRandomChange()
+		if step == q.pruningStep {
+			q.pruneLastChanged()
+		}
 		q.runWithOutage()
 		q.waitForConvergence()
 		q.closeLostCollections()
@@ -303,6 +344,9 @@ func TestRandomMembershipSequences(t *testing.T) {
 			}
 			if seed >= firstSeedWithTransfers {
 				q.createChannels()
+			}
+			if q.hasDepartures = seed >= firstSeedWithDepartures; q.hasDepartures && seed%5 == 3 {
+				q.pruningStep = q.Random.IntN(changesPerSequence)
 			}
 			t.Cleanup(func() {
 				if t.Failed() {

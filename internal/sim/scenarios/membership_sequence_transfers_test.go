@@ -49,6 +49,18 @@ func (q *membershipSequence) startTransfers() {
 		for end, collection := range channel.Collections {
 			channel.ShipLot(q.drawCompany(q.listHolders(collection)), end)
 		}
+		q.relayDepartures(channel)
+	}
+}
+
+// relayDepartures asks the copies that signers have lost. One that is not closed yet answers later, so the departure races with the relay.
+func (q *membershipSequence) relayDepartures(channel *sim.Channel) {
+	for end, collection := range channel.Collections {
+		for _, signer := range channel.Signers {
+			if q.hasDepartures && !slices.Contains(q.listHolders(collection), signer) {
+				channel.RelayDeparture(signer, end)
+			}
+		}
 	}
 }
 
@@ -103,6 +115,7 @@ func (q *membershipSequence) finishTransfers() {
 	for _, channel := range q.channels {
 		isIntact := containsAll(q.listHolders(channel.Collections[0]), channel.Signers) && containsAll(q.listHolders(channel.Collections[1]), channel.Signers)
 		for round := 1; ; round++ {
+			q.relayDepartures(channel)
 			for _, signer := range channel.Signers {
 				for _, lot := range channel.Lots {
 					channel.RelayLot(signer, lot)
