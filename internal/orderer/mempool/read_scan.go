@@ -84,6 +84,9 @@ func (s *readScan) checkRead(read *checkedRead) {
 		read.MinHeight >= blocked.MinHeight && len(read.FreshHeights) <= len(blocked.FreshHeights) {
 		if read.state = blocked.state; read.state != ledger.ReadWithheld {
 			read.updateMaxHeight(s)
+		} else {
+			// The cluster has reached the blocked read's height. A lower limit of this read would withhold both for good.
+			read.maxHeight = max(read.maxHeight, blocked.maxHeight)
 		}
 		return
 	}
