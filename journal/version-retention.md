@@ -27,7 +27,7 @@ An executor kept every version and the genesis. Its disk and its rebuild time gr
 3. A stable checkpoint certifies the base's root. An executor checks its own tables against that root like a peer's, before it deletes anything.
 4. An executor installs a base only when the collection and every dependent have a stable checkpoint, on every shard, after which they cannot read below it.
    Vectors never decrease, and no executor executes a block before a stable checkpoint. No state crosses companies, so a partner holds nothing back.
-5. An executor that fetched a base is not ready until rule 4 holds. Replacing one disk at a time therefore loses nothing that a reader needs.
+5. A state transfer fetches [the oldest base that a peer has installed](bugs/irreplaceable-base/transfer-skips-needed-versions.md). The executor is not ready until rule 4 holds for it. Replacing one disk at a time therefore loses nothing that a reader needs.
 6. The new start of the value log is durable before a segment is deleted, and no run points below it.
 
 Rule 4 uses [tags of checkpoints](bugs/coupled-progress/slow-clock-releases-needed-versions.md) for a dependent that cannot read the collection yet, or any more. It does not cover a new dependent that an executor's configuration still lacks.

@@ -68,6 +68,10 @@ func (p *pipeline) advancePruning() {
 		if height := p.worker.getBase().GetHeight(); certified.Height < height || certified.Height == height && !p.lacksNeededHistory() {
 			return
 		}
+		// A fetched base is released first. The readers may not pass a later one for a long time.
+		if s.target == nil && p.lacksNeededHistory() {
+			certified = p.worker.getBase()
+		}
 		s.pruningRound = pruningRound{target: certified, certifiedHeight: p.progress.scheduleHeight}
 	}
 	for s.readerIndex < len(s.readers) {

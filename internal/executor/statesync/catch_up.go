@@ -48,7 +48,7 @@ func (c CatchUp) isOutdated() bool {
 func (r *Replica) FetchState(c CatchUp, done func(isCommitted bool)) {
 	r.isFetching, r.isOutdated = true, c.isOutdated
 	r.finishCatchUp = func(isCommitted bool) {
-		r.isFetching, r.isSearching, r.transferCost, r.replaceableLogCost = false, false, nil, 0
+		r.isFetching, r.isSearching, r.transferCost, r.survey, r.replaceableLogCost = false, false, nil, nil, 0
 		done(isCommitted)
 	}
 	r.probeCheckpoint(c, storeReports{})
@@ -105,7 +105,7 @@ func (r *Replica) continueFromGenesis(c CatchUp, probe *scheduleSink, transfer *
 	})
 }
 
-// continueFromBase fetches the certified base unless the stored blocks reach it. The peers may have nothing older.
+// continueFromBase continues in a collection with a base, before which the peers may have nothing.
 // It reserves no space, since the cost of the log includes the deleted blocks.
 func (r *Replica) continueFromBase(c CatchUp, schedule *wire.SnapshotSchedule) {
 	r.transferCost = &transferCost{}
@@ -121,7 +121,7 @@ func (r *Replica) continueFromBase(c CatchUp, schedule *wire.SnapshotSchedule) {
 	case r.hasExhaustedAttempts():
 		r.startOriginSearch(c, certified)
 	default:
-		r.fetchSnapshot(c, certified, r.retryAfterAbandonment)
+		r.continueFromOldestOrigin(c, certified)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/executor/apply"
@@ -70,6 +71,8 @@ type recordTransfer struct {
 	isObsolete     func() bool
 	abandon        func()
 	isPrunedAtPeer bool
+	// lackingPeers have answered that they do not store the next record.
+	lackingPeers []ledger.NodeID
 	// handleCancellation is set if cancel has found a running job.
 	handleCancellation func()
 	// requestHeight is the first record that is not completely received.
@@ -137,6 +140,9 @@ func (t *recordTransfer) handleFailure() {
 
 func (t *recordTransfer) handlePage(from ledger.NodeID, response *wire.Message) error {
 	page, expected := response.GetExecutor().GetRecordPage(), t.buildRequest(from)
+	if page == nil && !slices.Contains(t.lackingPeers, from) {
+		t.lackingPeers = append(t.lackingPeers, from)
+	}
 	if actual := page.GetRequest(); actual.GetHeight() != expected.Height || actual.Offset != expected.Offset || actual.LowestHeight != expected.LowestHeight {
 		return fetch.ErrUnavailable
 	}
@@ -160,7 +166,7 @@ func (t *recordTransfer) handlePage(from ledger.NodeID, response *wire.Message) 
 		}
 	}
 	t.requestHeight -= uint64(len(complete))
-	partial.prefix, t.avoidedPeers = nil, nil
+	partial.prefix, t.avoidedPeers, t.lackingPeers = nil, nil, nil
 	t.getPartial(from).prefix = prefix
 	if len(complete) > 0 {
 		if t.pages = append(t.pages, receivedPage{from, complete}); len(t.pages) == 1 {

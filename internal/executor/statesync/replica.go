@@ -64,6 +64,8 @@ type Replica struct {
 	// crossesStep makes the running FetchState use fetchSteps. No step starts through stepSearchHeight.
 	crossesStep      bool
 	stepSearchHeight uint64
+	// survey is set once the running FetchState has completed one.
+	survey *historySurvey
 	// transferCost is nil unless a FetchState is running, and has read the record of its checkpoint.
 	transferCost *transferCost
 	// finishCatchUp ends the current FetchState. retryTimer calls it after an abandoned snapshot.

@@ -76,10 +76,14 @@ func (r *Replica) fetchSteps(span recordSpan, sink RecordSink, done func(*record
 	if r.stepSearchHeight > span.baseHeight {
 		searched = recordSpan{baseHeight: r.stepSearchHeight, lastHeight: span.lastHeight}
 	}
-	r.fetchRecords(searched, steps, nil, func(*recordTransfer) {
-		ends := slices.DeleteFunc(steps.ends, func(end chainCursor) bool { return end.height == span.baseHeight })
-		r.fetchRemainingSteps(span, ends, sink, done)
-	})
+	fetchEachStep := func(ends []chainCursor) {
+		r.fetchRemainingSteps(span, slices.DeleteFunc(ends, func(end chainCursor) bool { return end.height <= span.baseHeight }), sink, done)
+	}
+	if r.survey != nil && r.survey.lowestHeight <= span.baseHeight {
+		fetchEachStep(r.survey.ends)
+	} else {
+		r.fetchRecords(searched, steps, nil, func(*recordTransfer) { fetchEachStep(steps.ends) })
+	}
 }
 
 func (r *Replica) fetchRemainingSteps(span recordSpan, ends []chainCursor, sink RecordSink, done func(*recordTransfer)) {
