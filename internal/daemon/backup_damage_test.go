@@ -103,6 +103,18 @@ func TestBackupOfDamagedSegmentStartsTheRepair(t *testing.T) {
 	requireNoError(t, n.verifyBackup())
 }
 
+func TestBackupOfDamagedManifestStartsTheRepair(t *testing.T) {
+	n := provisionNode(t, maker.Orderer(0))
+	process := n.startProcess(noFault)
+	requireNoError(t, damagetest.NewBitFlip(30).Apply(slices.Max(require.Value(filepath.Glob(n.getPath("data/MANIFEST-*"))))))
+	if err := n.updateBackup(); err == nil || !strings.Contains(err.Error(), "MANIFEST-") {
+		t.Fatalf("the backup has the error %v, expected one that names the manifest", err)
+	}
+	transporttest.WaitUntil(t, "a backup succeeds", func() bool { return n.updateBackup() == nil })
+	n.stopProcess(process)
+	n.expectQuarantineCount(1)
+}
+
 func TestBackupWithChangedReportDoesNotVerify(t *testing.T) {
 	n := provisionNode(t, maker.Orderer(0))
 	directory := n.writeBackup()

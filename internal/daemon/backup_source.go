@@ -82,23 +82,27 @@ func (c configuration) useStoreCopy(store *pebblekv.Store, running *runningNode,
 		return err
 	}
 	defer func() { _ = os.RemoveAll(path) }() // The next start removes a leftover.
-	report, err := c.buildReport(store, running, func() error { return store.WriteBackup(path) })
+	report, err := c.buildReport(store, running, func() error { return markDamage(store.WriteBackup(path)) })
 	if err != nil {
 		return err
 	}
 	return use(backup.Source{
 		Path: path, Report: report,
 		CheckFiles: func(contents map[string]*io.SectionReader, isChanged func(string) bool) error {
-			err := checkStoreCopy(ledger.NodeID(c.config.Node), contents, isChanged)
-			if errors.Is(err, kv.ErrCorrupt) {
-				return fmt.Errorf("%w; %w", err, errDamagedStore)
-			}
-			return err
+			return markDamage(checkStoreCopy(ledger.NodeID(c.config.Node), contents, isChanged))
 		},
 		CopyFile: func(output io.Writer, name string, byteCount int64) error {
 			return copyStoreFile(output, store, filepath.Join(path, name), byteCount)
 		},
 	})
+}
+
+// markDamage adds errDamagedStore to an error that reports corruption.
+func markDamage(err error) error {
+	if errors.Is(err, kv.ErrCorrupt) {
+		return fmt.Errorf("%w; %w", err, errDamagedStore)
+	}
+	return err
 }
 
 func copyStoreFile(output io.Writer, store *pebblekv.Store, path string, byteCount int64) error {

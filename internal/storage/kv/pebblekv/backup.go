@@ -1,8 +1,10 @@
 package pebblekv
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -16,12 +18,22 @@ import (
 const backupSuffix = "-backup"
 
 // WriteBackup creates directory with a consistent copy of the store, and checks that it opens. On the store's
-// own file system the copy consists mostly of hard links.
+// own file system the copy consists mostly of hard links. It returns kv.ErrCorrupt only for damage to the store itself.
 func (s *Store) WriteBackup(directory string) error {
 	if !s.closeLock.TryRLock() {
 		return kv.ErrClosed
 	}
 	defer s.closeLock.RUnlock()
+	copyError := s.writeCopy(directory)
+	// Pebble copies a shortened manifest without an error.
+	if err := s.prefixes.verifyManifests(); err != nil || !errors.Is(copyError, kv.ErrCorrupt) {
+		return cmp.Or(err, copyError)
+	}
+	// The missing or invalid file may be only the copy's.
+	return cmp.Or(s.VerifyFiles(math.MaxInt64), errors.New("the store's copy cannot be opened: "+copyError.Error()))
+}
+
+func (s *Store) writeCopy(directory string) error {
 	// Pebble syncs its log and then copies the file, which must have every byte.
 	s.tail.suspensionCount.Add(1)
 	defer s.tail.suspensionCount.Add(-1)
@@ -38,8 +50,7 @@ func (s *Store) WriteBackup(directory string) error {
 		return err
 	}
 	if err := checkDatabaseOpens(s.fileSystem, directory); err != nil {
-		// The store itself is intact, so the result must not match kv.ErrCorrupt.
-		return errors.New("the store's copy cannot be opened: " + err.Error())
+		return err
 	}
 	markers, err := s.listApprovalMarkers()
 	if err != nil {

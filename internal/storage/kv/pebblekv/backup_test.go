@@ -13,8 +13,10 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/storage/damagetest"
 	"pinegate.example/cordon/internal/storage/kv"
 )
 
@@ -143,4 +145,39 @@ func TestBackupOfDamagedLogFailsOnce(t *testing.T) {
 		t.Errorf("the backup has the error %v, expected one that keeps the store", err)
 	}
 	require.NoError(t, errors.Join(store.WriteBackup(filepath.Join(t.TempDir(), "second")), store.Close()))
+}
+
+func TestBackupReportsDamageToFileOfOpenStore(t *testing.T) {
+	for pattern, damages := range map[string][]damagetest.Damage{
+		"MANIFEST-*": {damagetest.NewBitFlip(30), damagetest.NewTruncation(0), damagetest.NewTruncation(50), damagetest.Deletion},
+		"*.sst":      {damagetest.NewTruncation(50), damagetest.Deletion},
+		"*.blob":     {damagetest.Deletion},
+	} {
+		for _, damage := range damages {
+			directory, options := t.TempDir(), LogOptions()
+			options.DisablesCompactions = true
+			err := runOnStore(directory, options, func(store *Store) error {
+				require.NoError(t, errors.Join(store.Apply(buildBatch(0, 1000)), store.database.Flush()))
+				require.NoError(t, damage.Apply(slices.Max(require.Value(filepath.Glob(filepath.Join(directory, pattern))))))
+				return store.WriteBackup(filepath.Join(t.TempDir(), "backup"))
+			})
+			if !errors.Is(err, kv.ErrCorrupt) {
+				t.Errorf("%s %s: the backup has the error %v, expected kv.ErrCorrupt", pattern, damage.Name, err)
+			}
+		}
+	}
+}
+
+func TestFileMissingFromCopyIsNoDamageToStore(t *testing.T) {
+	backupPath, options := filepath.Join(t.TempDir(), "backup"), LogOptions()
+	options.FileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && filepath.Dir(operation.Path) == backupPath {
+			return os.ErrNotExist
+		}
+		return nil
+	}))
+	store := openTestStore(t, t.TempDir(), options)
+	if err := errors.Join(store.WriteBackup(backupPath), store.Close()); err == nil || errors.Is(err, kv.ErrCorrupt) {
+		t.Errorf("the backup has the error %v, expected one that keeps the store", err)
+	}
 }

@@ -119,12 +119,34 @@ func (s *syncedPrefixes) loadAndVerify() error {
 	s.tailID = binary.LittleEndian.Uint32(sector[tailIDOffset:])
 	s.prefixes = slices.DeleteFunc(stored[:], func(prefix logPrefix) bool { return prefix.Length == 0 })
 	for _, expected := range s.prefixes {
-		actual, err := s.readPrefix(expected.ID, expected.Length)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return convertError(err)
+		if err := s.verifyPrefix(expected); err != nil {
+			return err
 		}
-		if actual != expected {
-			return fmt.Errorf("%w: %s does not begin with the %d bytes that were synced", kv.ErrCorrupt, expected.ID.formatName(), expected.Length)
+	}
+	return nil
+}
+
+func (s *syncedPrefixes) verifyPrefix(expected logPrefix) error {
+	actual, err := s.readPrefix(expected.ID, expected.Length)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return convertError(err)
+	}
+	if actual != expected {
+		return fmt.Errorf("%w: %s does not begin with the %d bytes that were synced", kv.ErrCorrupt, expected.ID.formatName(), expected.Length)
+	}
+	return nil
+}
+
+// verifyManifests checks the manifests of an open store, which Pebble does not read again.
+func (s *syncedPrefixes) verifyManifests() error {
+	for _, expected := range s.listPrefixes() {
+		if !expected.ID.IsManifest {
+			continue
+		}
+		// Pebble may have removed the manifest since it was listed.
+		err := s.verifyPrefix(expected)
+		if err != nil && slices.ContainsFunc(s.listPrefixes(), func(listed logPrefix) bool { return listed.ID == expected.ID }) {
+			return err
 		}
 	}
 	return nil
