@@ -13,8 +13,10 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
+	"pinegate.example/cordon/internal/storage/kv/pebblekv"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -107,15 +109,15 @@ func waitForLaterFileTime(t *testing.T) {
 func isWriteBackDetected(t *testing.T, method *writeBackMethod, copyAge time.Duration) bool {
 	directory := t.TempDir()
 	require.NoError(t, WriteIdentityFile(directory))
-	running := require.Value(createHeartbeat(directory))
+	running, votesPath := require.Value(createHeartbeat(directory)), filepath.Join(directory, pebblekv.ListSyncedFileNames()[0])
 	require.NoError(t, running.writeTime(time.Now().Add(-copyAge)))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "votes"), []byte("term 1"), 0o600))
+	require.NoError(t, os.WriteFile(votesPath, []byte("term 1"), 0o600))
 	copies := map[string]copiedFile{}
 	for _, entry := range require.Value(os.ReadDir(directory)) {
 		copies[filepath.Join(directory, entry.Name())] = readCopiedFile(filepath.Join(directory, entry.Name()))
 	}
 	waitForLaterFileTime(t)
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "votes"), []byte("term 2"), 0o600))
+	require.NoError(t, os.WriteFile(votesPath, []byte("term 2"), 0o600))
 	if copyAge > 0 {
 		require.NoError(t, running.rewriteFile())
 	}
@@ -126,6 +128,7 @@ func isWriteBackDetected(t *testing.T, method *writeBackMethod, copyAge time.Dur
 			method.writeFile(t, path, copied)
 		}
 	}
+	require.NoError(t, recordOverwrittenStore(directory))
 	return require.Value(isCopiedDirectory(directory))
 }
 
@@ -138,8 +141,8 @@ func TestCopyWrittenBackAfterKillIsDetected(t *testing.T) {
 		"cp -r":               {writeBackMethod{}, 0},
 		"cp -a":               {writeBackMethod{restoresTimes: true}, 0},
 		"tar -x":              {writeBackMethod{restoresTimes: true, replacesFiles: true}, 0},
-		"rsync -a":            {writeBackMethod{restoresTimes: true, skipsUnchanged: true, replacesFiles: true}, oneHeartbeat},
-		"rsync -a --inplace":  {writeBackMethod{restoresTimes: true, skipsUnchanged: true}, oneHeartbeat},
+		"rsync -a":            {writeBackMethod{restoresTimes: true, skipsUnchanged: true, replacesFiles: true}, 0},
+		"rsync -a --inplace":  {writeBackMethod{restoresTimes: true, skipsUnchanged: true}, 0},
 		"rsync -rc":           {writeBackMethod{skipsUnchanged: true, comparesOnlyContent: true, replacesFiles: true}, oneHeartbeat},
 		"rsync -rc --inplace": {writeBackMethod{skipsUnchanged: true, comparesOnlyContent: true}, outdated},
 	} {
@@ -154,13 +157,51 @@ func TestCopyWrittenBackAfterKillIsDetected(t *testing.T) {
 	}
 }
 
-// Only the store's own files differ if the orderer was killed before its next heartbeat.
-func TestKnownBugRsyncOfCopyFromLastSecondBeforeKillIsUndetected(t *testing.T) {
+// Such a tool writes the store's files exactly as the orderer does.
+func TestKnownBugInPlaceWriteBackWithoutTimesIsUndetected(t *testing.T) {
 	var violation error
-	if !isWriteBackDetected(t, &writeBackMethod{restoresTimes: true, skipsUnchanged: true, replacesFiles: true}, 0) {
+	if !isWriteBackDetected(t, &writeBackMethod{skipsUnchanged: true, comparesOnlyContent: true}, 0) {
 		violation = errors.New("the copy counts as the original directory")
 	}
 	require.ExpectFailure(t, violation, "counts as the original")
+}
+
+func TestEachSyncChangesFileWhoseWriteBackIsDetected(t *testing.T) {
+	for _, name := range pebblekv.ListSyncedFileNames() {
+		directory := t.TempDir()
+		nodeConfig := &wire.NodeConfig{Node: uint32(ledger.ClusterID{Company: 1}.Orderer(0)), DataDirectory: directory}
+		d := &daemon{configuration: configuration{config: nodeConfig}, logger: slog.New(slog.DiscardHandler)}
+		store := require.Value(d.openStore())
+		require.NoError(t, errors.Join(store.EnableLogTail(), WriteIdentityFile(directory), require.Value(createHeartbeat(directory)).file.Close()))
+		readFiles := func() (content []byte) {
+			for _, name := range pebblekv.ListSyncedFileNames() {
+				content = append(content, readCopiedFile(filepath.Join(directory, name)).content...)
+			}
+			return content
+		}
+		// The largest value does not fit the log's tail.
+		for _, valueBytes := range []int{1, 1, 2 << 20, 1} {
+			var batch kv.Batch
+			batch.Set([]byte("vote"), 0, make([]byte, valueBytes))
+			earlier := readFiles()
+			require.NoError(t, errors.Join(store.Apply(&batch), store.Sync(), recordOverwrittenStore(directory)))
+			if bytes.Equal(earlier, readFiles()) || require.Value(isCopiedDirectory(directory)) {
+				t.Errorf("a sync of %d bytes changes none of the files, or counts as a copy", valueBytes)
+			}
+		}
+		// Closing the store removes its tail, so the test takes the file of a killed run.
+		path := filepath.Join(directory, name)
+		copied := readCopiedFile(path)
+		require.NoError(t, store.Close())
+		waitForLaterFileTime(t)
+		if durable.IsAbsent(path) {
+			require.NoError(t, os.WriteFile(path, copied.content, 0o600))
+		}
+		require.NoError(t, errors.Join(os.Chtimes(path, time.Time{}, copied.modification), require.Value(d.openStore()).Close()))
+		if !require.Value(isCopiedDirectory(directory)) {
+			t.Errorf("a write-back of %s is not detected", name)
+		}
+	}
 }
 
 // A power loss can keep the times of the last heartbeat, and the content of the last synced one.

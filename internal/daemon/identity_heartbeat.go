@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pinegate.example/cordon/internal/storage/durable"
+	"pinegate.example/cordon/internal/storage/kv/pebblekv"
 )
 
 // A killed orderer does not replace its identity file, so a copy from the same run has the same one. The heartbeat file shows
@@ -54,8 +56,8 @@ func describeRun(directory string, file *os.File) (identity, constantLines strin
 }
 
 // isOverwrittenDirectory reports whether another program has written to directory since the start of a run that has not stopped in order.
-// directory has a valid identity file.
-func isOverwrittenDirectory(directory string) (bool, error) {
+// directory has a valid identity file. The run has written the files with inPlaceNames like the heartbeat file, and nothing has since.
+func isOverwrittenDirectory(directory string, inPlaceNames ...string) (bool, error) {
 	file, err := os.Open(filepath.Join(directory, heartbeatFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
@@ -74,7 +76,23 @@ func isOverwrittenDirectory(directory string) (bool, error) {
 	// A crash during createHeartbeat leaves no time.
 	seconds, parseErr := strconv.ParseInt(strings.TrimSpace(timeLine), 10, 64)
 	isOutdated := parseErr == nil && status.Mtim.Sec-seconds > maxHeartbeatLagSeconds
-	return isOfLastRun && (!isUnchanged || status.Ctim != status.Mtim || isOutdated), nil
+	return isOfLastRun && (!isUnchanged || isOutdated || slices.ContainsFunc(append(inPlaceNames, heartbeatFileName), func(name string) bool {
+		status, err := readFileStatus(filepath.Join(directory, name))
+		return err == nil && status.Ctim != status.Mtim
+	})), nil
+}
+
+// recordOverwrittenStore must precede each opening of the store in directory, which writes its files again. A copy from after the
+// last heartbeat lacks a vote only if one of the files that every sync changes was written back, so their times show it too.
+func recordOverwrittenStore(directory string) error {
+	if durable.IsAbsent(filepath.Join(directory, IdentityFileName)) {
+		return nil
+	}
+	isOverwritten, err := isOverwrittenDirectory(directory, pebblekv.ListSyncedFileNames()...)
+	if isOverwritten {
+		return invalidateStoreIdentity(directory)
+	}
+	return err
 }
 
 // heartbeat is the heartbeat file of a running orderer.

@@ -38,6 +38,9 @@ const (
 )
 
 func (d *daemon) openStore() (*pebblekv.Store, error) {
+	if err := recordOverwrittenStore(d.config.DataDirectory); err != nil {
+		return nil, err
+	}
 	options := selectStoreOptions(d.config)
 	options.FileMemoryBytes = d.budget.storeBytes
 	options.Logger, options.OnFatal = d.logger, d.handleFatalStorageError

@@ -21,15 +21,13 @@ That time may lag by 2 minutes, since a power loss can keep an inode's times and
 | Compare the database's file times with a time in its last record | Rejected: a torn last write looks the same, at all orderers after a power loss |
 | Trust no voting record after any crash | Rejected: a power loss with one stopped orderer would halt the cluster |
 
-**What remains.** A write-back that touches neither file leaves the store with old content, and everything else as the crash left it.
-That takes a copy of the store's files alone, a tool that compares only sizes,
-or a tool that skips unchanged files and a copy from after the last heartbeat. A tool that compares content, writes in place and keeps no times also goes unnoticed within those 2 minutes.
+**The last second.** A copy from after the last heartbeat differs only in the store's files. An earlier argument held that detecting it needs a second sync for every vote. That overlooked that every sync
+already writes `LOG-TAIL` or `SYNCED-PREFIXES` in place, and that the store never renames or links either. After a crash they get the same check of their two times, before anything opens the store. It costs no write.
 
-- The only remaining trace is the inodes and times of the database's own files, which the database also creates, renames and rewrites at any moment. To tell the two apart, something outside the copied files must change with every vote.
-- That state must be durable before the vote is sent, or a power loss undoes it and looks like a write-back. It is therefore a second sync for every vote, and a copy that includes it defeats it again unless it is an inode's time.
-- This is a cost, and no impossibility: an inode time that is synced with each vote would close the last second. It was not built, since [a volume snapshot](../../old-disks-and-false-data.md#a-volume-snapshot-from-the-last-run) has the same effect and stays undetectable.
+**What remains.** A tool that keeps no times and writes in place leaves those files as the orderer's own writes do, so only the heartbeat's content shows it, after 2 minutes. One that keeps no times and renames its file within
+the same tick of the file system's clock is noticed only after the next heartbeat. A tool that compares only sizes writes neither file back. [A volume snapshot](../../old-disks-and-false-data.md#a-volume-snapshot-from-the-last-run) has the same effect and stays undetectable.
 
 **Cost.** The first start after v0.2.0 is a recovery, with one leader change per collection. So is a start after a crash and a `chown` or `chmod` of the directory's files; if that happens to 2f+1 orderers of a cluster,
 all 3f+1 must run before it continues. Each start has three more syncs, and a running orderer rewrites about 100 bytes a second, with a sync every 30 s.
 
-**Tests.** `TestUsedStoreWithoutIdentityFileCountsAsCopy`, `TestCopyWrittenBackAfterKillIsDetected`, which imitates each tool, and `TestKnownBugRsyncOfCopyFromLastSecondBeforeKillIsUndetected`. `harness.HideCopy` deleted the identity file to imitate a volume snapshot, and now writes a valid one.
+**Tests.** `TestUsedStoreWithoutIdentityFileCountsAsCopy`, `TestCopyWrittenBackAfterKillIsDetected`, which imitates each tool, `TestEachSyncChangesFileWhoseWriteBackIsDetected` and `TestKnownBugInPlaceWriteBackWithoutTimesIsUndetected`. `harness.HideCopy` deleted the identity file to imitate a volume snapshot, and now writes a valid one.
