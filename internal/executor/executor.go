@@ -23,6 +23,7 @@ type Executor struct {
 	pipelines     []*pipeline
 	pipelinesByID map[ledger.CollectionID]*pipeline
 	sessions      *sessionkeys.Exchange
+	links         *linkChecker
 }
 
 // worker is the immutable context of one collection's jobs. It is safe for concurrent use.
@@ -54,6 +55,7 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 	}
 	recordStore := records.NewStoreWithLimits(store, computeStoreLimits(directory.Parameters, self, store.GetFileMemoryBytes()))
 	e := &Executor{store: recordStore, pipelinesByID: make(map[ledger.CollectionID]*pipeline)}
+	e.links = newLinkChecker(env, directory, self)
 	e.sessions = sessionkeys.New(env, self, directory.ExecutorCount())
 	e.transfers = statesync.NewService(env, directory, self, recordStore, func() {
 		for _, p := range e.pipelines {
@@ -128,6 +130,10 @@ func (e *Executor) Start() {
 
 // HandleMessage implements node.Machine.
 func (e *Executor) HandleMessage(from ledger.NodeID, message *wire.Message) {
+	if check := message.GetExecutor().GetLinkCheck(); check != nil {
+		e.links.handleCheck(from, check)
+		return
+	}
 	if e.sessions.HandleMessage(from, message) {
 		return
 	}
@@ -143,6 +149,7 @@ func (e *Executor) HandleMessage(from ledger.NodeID, message *wire.Message) {
 
 // HandleLinkUp implements node.Machine.
 func (e *Executor) HandleLinkUp(peer ledger.NodeID) {
+	e.links.handleLinkChange(peer)
 	e.transfers.HandleLinkChange(peer)
 	for _, p := range e.pipelines {
 		p.outbox.HandleLinkUp(peer)
@@ -153,6 +160,7 @@ func (e *Executor) HandleLinkUp(peer ledger.NodeID) {
 
 // HandleLinkDown implements node.Machine.
 func (e *Executor) HandleLinkDown(peer ledger.NodeID) {
+	e.links.handleLinkChange(peer)
 	e.transfers.HandleLinkChange(peer)
 	for _, p := range e.pipelines {
 		p.readiness.GetHolders().HandleLinkEvent(peer)
@@ -161,11 +169,14 @@ func (e *Executor) HandleLinkDown(peer ledger.NodeID) {
 
 // GetStatus implements node.Machine. The executor is ready once every collection
 // has its genesis and history, runs no state transfer, and has caught up with the filters
-// and its peers. It stays ready while g of them hold its checkpoints.
+// and its peers. It stays ready while g of them hold its checkpoints, and it could replace any of them.
 func (e *Executor) GetStatus() node.Status {
 	status := node.Status{Ready: true}
+	status.SetUnreadyCause(e.links.describeBrokenLink())
 	for _, p := range e.pipelines {
-		status.Ready = status.Ready && p.isReady()
+		if status.Ready = status.Ready && p.isReady(); p.isBehindReleases() {
+			status.SetUnreadyCause(fmt.Sprintf("it is over %s behind its peers in %s; check its disk and its load", node.ContributionTimeout, p.worker.collection.Name))
+		}
 		status.Collections = append(status.Collections, node.CollectionStatus{
 			Name:              p.worker.collection.Name,
 			Height:            p.progress.height,

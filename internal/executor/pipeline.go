@@ -95,7 +95,7 @@ type pipeline struct {
 
 	stallTimer node.Timer
 	isStalled  bool
-	lag        *lagMonitor
+	lag        *node.LagMonitor
 }
 
 func newPipeline(env node.Env, self ledger.NodeID, w *worker, shared sharedServices) (*pipeline, error) {
@@ -142,7 +142,7 @@ func newPipeline(env node.Env, self ledger.NodeID, w *worker, shared sharedServi
 	}
 	p.tagHistory.sightings = map[ledger.CollectionID][]tagSighting{}
 	p.erasure.pauseTimer = env.NewTimer(p.advanceCopyScan)
-	p.lag = newLagMonitor(env)
+	p.lag = node.NewLagMonitor(env, lagTimeout)
 	p.stallTimer = env.NewTimer(func() {
 		p.isStalled = true
 		p.advance()
@@ -215,7 +215,7 @@ func (p *pipeline) advance() {
 	if !p.hasGenesis && !p.replica.IsFetching() {
 		p.startGenesisTransfer()
 	}
-	p.lag.noteHeights(p.progress.height, p.inbox.checkpoint.Height)
+	p.lag.NoteProgress(p.progress.height, p.inbox.checkpoint.Height)
 	p.followCheckpoint()
 	if p.canExecute() && !p.awaitsHistory() && !p.prefersTransfer() {
 		p.startExecution()

@@ -151,8 +151,8 @@ func (b *reportBuilder) addObservation(o observation, now time.Time) {
 	for _, shortage := range o.last.Network.LinkShortages {
 		b.addProblem(KindNotReady, name, "it needs "+shortage.String())
 	}
-	if !o.last.Ready && len(o.last.Network.LinkShortages) == 0 {
-		b.addProblem(KindNotReady, name, "")
+	if !o.last.Ready && (len(o.last.Network.LinkShortages) == 0 || o.last.UnreadyCause != "") {
+		b.addProblem(KindNotReady, name, o.last.UnreadyCause)
 	}
 	b.addExpiry(name, o.last.CertificateExpiry, now)
 	// Filters and executors decide nothing by their clocks.

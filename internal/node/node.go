@@ -43,6 +43,8 @@ type Scrubber interface {
 type Status struct {
 	Ready       bool               `json:"ready"`
 	Collections []CollectionStatus `json:"collections"`
+	// UnreadyCause says why a node that has caught up could not replace a peer now, or is empty.
+	UnreadyCause string `json:"unready_cause,omitempty"`
 	// FormerPeers names the nodes to which an orderer no longer needs a link.
 	FormerPeers []string `json:"-"`
 	// Anomalies is set by filters.
@@ -51,6 +53,13 @@ type Status struct {
 	ObservedPeers []string `json:"-"`
 	// TimingChannel is set by filters.
 	TimingChannel *TimingChannel `json:"timing_channel,omitempty"`
+}
+
+// SetUnreadyCause does nothing if cause is empty.
+func (s *Status) SetUnreadyCause(cause string) {
+	if cause != "" {
+		s.Ready, s.UnreadyCause = false, cause
+	}
 }
 
 // TimingChannel is a filter's account of what the times of its releases can have carried since it started.

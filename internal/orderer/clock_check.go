@@ -11,6 +11,9 @@ import (
 // so the voter asks the leader for its clock instead. v0.1.0, which may lead in format 1, does not know that request.
 func (v *voter) observeProposalTime(header *ledger.Header, receivedAt time.Time) {
 	offset := header.GetClockOffset(receivedAt)
+	if offset.Abs() > ledger.MaxClockError && header.GetRules().HasClockEras {
+		v.log.clockWatch.start(v.log)
+	}
 	switch {
 	case offset >= -ledger.MaxClockError:
 		v.setClockOffset(offset)
@@ -31,7 +34,9 @@ func (v *voter) sendClockCheck(check *wire.ClockCheck, to ledger.NodeID) {
 func (v *voter) handleClockCheck(from ledger.NodeID, check *wire.ClockCheck) {
 	if !check.GetAnswer() {
 		v.sendClockCheck(&wire.ClockCheck{AskedAtNs: check.GetAskedAtNs(), Answer: true, AnsweredAtNs: v.log.env.Now().UnixNano()}, from)
-	} else if from == v.clockPeer {
+		return
+	}
+	if v.log.clockWatch.handleAnswer(from, check); from == v.clockPeer {
 		// A delay only makes the answer later, so one that precedes its request shows a difference of the clocks.
 		v.proposalClockOffset = min(time.Unix(0, check.AnsweredAtNs).Sub(time.Unix(0, check.AskedAtNs)), 0)
 	}

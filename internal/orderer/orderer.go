@@ -59,6 +59,7 @@ type Orderer struct {
 	announcer    *vector.Announcer
 	fetcher      *fetch.Fetcher
 	cacheUsage   bodies.CacheUsage
+	clockWatch   *clockWatch
 	// readyAt is when wasRecentlyReady last found every log ready.
 	readyAt time.Time
 	// backfillThrottle lets the backfills of all collections take turns.
@@ -75,6 +76,7 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 		submissionVerifier: ledger.NewSubmissionVerifier(directory.Suite),
 		logByID:            map[ledger.CollectionID]*collectionLog{}, frontiers: vector.Frontiers{},
 	}
+	o.clockWatch = newClockWatch(env, directory.OrdererFaults)
 	o.announcer = vector.NewAnnouncer(env, o.self, directory, o.frontiers)
 	o.blockBudget = budget.New(env, directory.Parameters, o.self, o.pacer.AddLateness)
 	o.pacer.HandleFirewallLatency = o.blockBudget.AddFirewallLatency
@@ -265,6 +267,7 @@ func (o *Orderer) GetStatus() node.Status {
 		return o.getStatusWithoutLogs()
 	}
 	status := node.Status{FormerPeers: o.listFormerPeers(), Ready: o.isNodeReady()}
+	status.SetUnreadyCause(o.describeUnreadyCause())
 	for _, log := range o.logs {
 		status.Collections = append(status.Collections, log.getStatus())
 	}

@@ -18,6 +18,27 @@ func (o *Orderer) isNodeReady() bool {
 	})
 }
 
+// describeUnreadyCause says why the orderer's votes would be missing if a peer stopped, or returns "". A quorum of the
+// others commits without them, and this orderer learns those blocks, so its height shows none of these causes.
+func (o *Orderer) describeUnreadyCause() string {
+	switch {
+	case o.disk.IsStalled():
+		return fmt.Sprintf("its disk has not finished a write in %s", node.ContributionTimeout)
+	case o.clockWatch.isSkewed():
+		return fmt.Sprintf("its clock differs from those of its cluster by over %s, so it votes for no block", ledger.MaxClockError)
+	}
+	for _, l := range o.logs {
+		if l.voter != nil || l.isExemptFromReadiness() {
+			continue
+		}
+		seat := l.directory.ListOrderers(l.committee.GetCluster(l.self.Cluster().Company))
+		if len(slices.DeleteFunc(slices.Clone(seat), l.env.IsLinkDown)) <= l.directory.OrdererFaults {
+			return fmt.Sprintf("it needs connections to %d orderers of the cluster that holds the seat of %s", l.directory.OrdererFaults+1, l.collection.Name)
+		}
+	}
+	return ""
+}
+
 // wasRecentlyReady is isNodeReady for each ping. It keeps a positive result long enough that idle logs add no load.
 func (o *Orderer) wasRecentlyReady() bool {
 	const lifetimePerLog = 500 * time.Microsecond
@@ -103,7 +124,8 @@ func (l *collectionLog) describePendingWork() string {
 		return fmt.Sprintf("the replies to block %d from this cluster's filters and executors", height)
 	}
 	if l.voter == nil && l.mempool.HasUnorderedBatch() {
-		return fmt.Sprintf("block %d from the cluster that holds this company's seat", l.history.delivered.Height+1)
+		// Other shards' batches, and the expiry of its own, must not look like progress.
+		return fmt.Sprintf("the cluster that holds this company's seat to order its batches, as it last did in block %d", l.mempool.GetLastOrderedHeight())
 	}
 	return ""
 }

@@ -35,6 +35,7 @@ type ExecutorMessage struct {
 	//	*ExecutorMessage_StatePart
 	//	*ExecutorMessage_HeightRequest
 	//	*ExecutorMessage_HeightReport
+	//	*ExecutorMessage_LinkCheck
 	//	*ExecutorMessage_PartialValues
 	//	*ExecutorMessage_PartialRequest
 	Body          isExecutorMessage_Body `protobuf_oneof:"body"`
@@ -160,6 +161,15 @@ func (x *ExecutorMessage) GetHeightReport() *HeightReport {
 	return nil
 }
 
+func (x *ExecutorMessage) GetLinkCheck() *LinkCheck {
+	if x != nil {
+		if x, ok := x.Body.(*ExecutorMessage_LinkCheck); ok {
+			return x.LinkCheck
+		}
+	}
+	return nil
+}
+
 func (x *ExecutorMessage) GetPartialValues() *PartialValues {
 	if x != nil {
 		if x, ok := x.Body.(*ExecutorMessage_PartialValues); ok {
@@ -220,6 +230,11 @@ type ExecutorMessage_HeightReport struct {
 	HeightReport *HeightReport `protobuf:"bytes,8,opt,name=height_report,json=heightReport,proto3,oneof"`
 }
 
+type ExecutorMessage_LinkCheck struct {
+	// From wire version 4, within a cluster.
+	LinkCheck *LinkCheck `protobuf:"bytes,10,opt,name=link_check,json=linkCheck,proto3,oneof"`
+}
+
 type ExecutorMessage_PartialValues struct {
 	// Threshold decryption, within a cluster.
 	PartialValues *PartialValues `protobuf:"bytes,20,opt,name=partial_values,json=partialValues,proto3,oneof"`
@@ -246,6 +261,8 @@ func (*ExecutorMessage_StatePart) isExecutorMessage_Body() {}
 func (*ExecutorMessage_HeightRequest) isExecutorMessage_Body() {}
 
 func (*ExecutorMessage_HeightReport) isExecutorMessage_Body() {}
+
+func (*ExecutorMessage_LinkCheck) isExecutorMessage_Body() {}
 
 func (*ExecutorMessage_PartialValues) isExecutorMessage_Body() {}
 
@@ -1066,6 +1083,60 @@ func (x *ExecutorProgress) GetScheduleHeight() uint64 {
 	return 0
 }
 
+// LinkCheck is repeated by an executor that lacks the link to a peer. It affects only readiness.
+type LinkCheck struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Answer bool                   `protobuf:"varint,1,opt,name=answer,proto3" json:"answer,omitempty"`
+	// In an answer, a bit for the index of each executor that has recently sent a LinkCheck, and so is running.
+	RunningMask   uint32 `protobuf:"varint,2,opt,name=running_mask,json=runningMask,proto3" json:"running_mask,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkCheck) Reset() {
+	*x = LinkCheck{}
+	mi := &file_cordon_v1_executor_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkCheck) ProtoMessage() {}
+
+func (x *LinkCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_executor_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkCheck.ProtoReflect.Descriptor instead.
+func (*LinkCheck) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LinkCheck) GetAnswer() bool {
+	if x != nil {
+		return x.Answer
+	}
+	return false
+}
+
+func (x *LinkCheck) GetRunningMask() uint32 {
+	if x != nil {
+		return x.RunningMask
+	}
+	return 0
+}
+
 // HeightRequest asks a peer how far it has executed.
 type HeightRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1077,7 +1148,7 @@ type HeightRequest struct {
 
 func (x *HeightRequest) Reset() {
 	*x = HeightRequest{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[11]
+	mi := &file_cordon_v1_executor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1160,7 @@ func (x *HeightRequest) String() string {
 func (*HeightRequest) ProtoMessage() {}
 
 func (x *HeightRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[11]
+	mi := &file_cordon_v1_executor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1173,7 @@ func (x *HeightRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeightRequest.ProtoReflect.Descriptor instead.
 func (*HeightRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HeightRequest) GetNonce() uint64 {
@@ -1130,7 +1201,7 @@ type HeightReport struct {
 
 func (x *HeightReport) Reset() {
 	*x = HeightReport{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[12]
+	mi := &file_cordon_v1_executor_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1213,7 @@ func (x *HeightReport) String() string {
 func (*HeightReport) ProtoMessage() {}
 
 func (x *HeightReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[12]
+	mi := &file_cordon_v1_executor_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1226,7 @@ func (x *HeightReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeightReport.ProtoReflect.Descriptor instead.
 func (*HeightReport) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeightReport) GetHeight() uint64 {
@@ -1206,7 +1277,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[13]
+	mi := &file_cordon_v1_executor_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1289,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[13]
+	mi := &file_cordon_v1_executor_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1302,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecordRequest) GetHeight() uint64 {
@@ -1273,7 +1344,7 @@ type RecordPage struct {
 
 func (x *RecordPage) Reset() {
 	*x = RecordPage{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[14]
+	mi := &file_cordon_v1_executor_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1356,7 @@ func (x *RecordPage) String() string {
 func (*RecordPage) ProtoMessage() {}
 
 func (x *RecordPage) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[14]
+	mi := &file_cordon_v1_executor_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1369,7 @@ func (x *RecordPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPage.ProtoReflect.Descriptor instead.
 func (*RecordPage) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecordPage) GetRequest() *RecordRequest {
@@ -1350,7 +1421,7 @@ type PartRequest struct {
 
 func (x *PartRequest) Reset() {
 	*x = PartRequest{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[15]
+	mi := &file_cordon_v1_executor_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1433,7 @@ func (x *PartRequest) String() string {
 func (*PartRequest) ProtoMessage() {}
 
 func (x *PartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[15]
+	mi := &file_cordon_v1_executor_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1446,7 @@ func (x *PartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartRequest.ProtoReflect.Descriptor instead.
 func (*PartRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{15}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PartRequest) GetPart() uint32 {
@@ -1414,7 +1485,7 @@ type StatePart struct {
 
 func (x *StatePart) Reset() {
 	*x = StatePart{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[16]
+	mi := &file_cordon_v1_executor_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1497,7 @@ func (x *StatePart) String() string {
 func (*StatePart) ProtoMessage() {}
 
 func (x *StatePart) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[16]
+	mi := &file_cordon_v1_executor_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1510,7 @@ func (x *StatePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatePart.ProtoReflect.Descriptor instead.
 func (*StatePart) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{16}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatePart) GetPart() uint32 {
@@ -1481,7 +1552,7 @@ var File_cordon_v1_executor_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_executor_proto_rawDesc = "" +
 	"\n" +
-	"\x18cordon/v1/executor.proto\x12\tcordon.v1\x1a\x16cordon/v1/ledger.proto\x1a\x18cordon/v1/snapshot.proto\x1a\x1bcordon/v1/transaction.proto\"\xe0\x05\n" +
+	"\x18cordon/v1/executor.proto\x12\tcordon.v1\x1a\x16cordon/v1/ledger.proto\x1a\x18cordon/v1/snapshot.proto\x1a\x1bcordon/v1/transaction.proto\"\x97\x06\n" +
 	"\x0fExecutorMessage\x12;\n" +
 	"\fslice_values\x18\x01 \x01(\v2\x16.cordon.v1.SliceValuesH\x00R\vsliceValues\x12>\n" +
 	"\rslice_request\x18\x02 \x01(\v2\x17.cordon.v1.SliceRequestH\x00R\fsliceRequest\x12K\n" +
@@ -1493,7 +1564,10 @@ const file_cordon_v1_executor_proto_rawDesc = "" +
 	"\n" +
 	"state_part\x18\x06 \x01(\v2\x14.cordon.v1.StatePartH\x00R\tstatePart\x12A\n" +
 	"\x0eheight_request\x18\a \x01(\v2\x18.cordon.v1.HeightRequestH\x00R\rheightRequest\x12>\n" +
-	"\rheight_report\x18\b \x01(\v2\x17.cordon.v1.HeightReportH\x00R\fheightReport\x12A\n" +
+	"\rheight_report\x18\b \x01(\v2\x17.cordon.v1.HeightReportH\x00R\fheightReport\x125\n" +
+	"\n" +
+	"link_check\x18\n" +
+	" \x01(\v2\x14.cordon.v1.LinkCheckH\x00R\tlinkCheck\x12A\n" +
 	"\x0epartial_values\x18\x14 \x01(\v2\x18.cordon.v1.PartialValuesH\x00R\rpartialValues\x12D\n" +
 	"\x0fpartial_request\x18\x15 \x01(\v2\x19.cordon.v1.PartialRequestH\x00R\x0epartialRequestB\x06\n" +
 	"\x04body\"\xa1\x01\n" +
@@ -1565,7 +1639,10 @@ const file_cordon_v1_executor_proto_rawDesc = "" +
 	"generation\x18\x05 \x01(\rR\n" +
 	"generation\x12\x19\n" +
 	"\blog_cost\x18\x06 \x01(\x04R\alogCost\x12'\n" +
-	"\x0fschedule_height\x18\a \x01(\x04R\x0escheduleHeight\"%\n" +
+	"\x0fschedule_height\x18\a \x01(\x04R\x0escheduleHeight\"F\n" +
+	"\tLinkCheck\x12\x16\n" +
+	"\x06answer\x18\x01 \x01(\bR\x06answer\x12!\n" +
+	"\frunning_mask\x18\x02 \x01(\rR\vrunningMask\"%\n" +
 	"\rHeightRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xc0\x01\n" +
 	"\fHeightReport\x12\x16\n" +
@@ -1616,7 +1693,7 @@ func file_cordon_v1_executor_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_executor_proto_rawDescData
 }
 
-var file_cordon_v1_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_cordon_v1_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_cordon_v1_executor_proto_goTypes = []any{
 	(*ExecutorMessage)(nil),  // 0: cordon.v1.ExecutorMessage
 	(*PartialValues)(nil),    // 1: cordon.v1.PartialValues
@@ -1629,39 +1706,41 @@ var file_cordon_v1_executor_proto_goTypes = []any{
 	(*StoredQueries)(nil),    // 8: cordon.v1.StoredQueries
 	(*RecordWrite)(nil),      // 9: cordon.v1.RecordWrite
 	(*ExecutorProgress)(nil), // 10: cordon.v1.ExecutorProgress
-	(*HeightRequest)(nil),    // 11: cordon.v1.HeightRequest
-	(*HeightReport)(nil),     // 12: cordon.v1.HeightReport
-	(*RecordRequest)(nil),    // 13: cordon.v1.RecordRequest
-	(*RecordPage)(nil),       // 14: cordon.v1.RecordPage
-	(*PartRequest)(nil),      // 15: cordon.v1.PartRequest
-	(*StatePart)(nil),        // 16: cordon.v1.StatePart
-	(*Value)(nil),            // 17: cordon.v1.Value
-	(*SnapshotSchedule)(nil), // 18: cordon.v1.SnapshotSchedule
-	(*StableCheckpoint)(nil), // 19: cordon.v1.StableCheckpoint
+	(*LinkCheck)(nil),        // 11: cordon.v1.LinkCheck
+	(*HeightRequest)(nil),    // 12: cordon.v1.HeightRequest
+	(*HeightReport)(nil),     // 13: cordon.v1.HeightReport
+	(*RecordRequest)(nil),    // 14: cordon.v1.RecordRequest
+	(*RecordPage)(nil),       // 15: cordon.v1.RecordPage
+	(*PartRequest)(nil),      // 16: cordon.v1.PartRequest
+	(*StatePart)(nil),        // 17: cordon.v1.StatePart
+	(*Value)(nil),            // 18: cordon.v1.Value
+	(*SnapshotSchedule)(nil), // 19: cordon.v1.SnapshotSchedule
+	(*StableCheckpoint)(nil), // 20: cordon.v1.StableCheckpoint
 }
 var file_cordon_v1_executor_proto_depIdxs = []int32{
 	3,  // 0: cordon.v1.ExecutorMessage.slice_values:type_name -> cordon.v1.SliceValues
 	5,  // 1: cordon.v1.ExecutorMessage.slice_request:type_name -> cordon.v1.SliceRequest
 	6,  // 2: cordon.v1.ExecutorMessage.slice_probe_answer:type_name -> cordon.v1.SliceProbeAnswer
-	13, // 3: cordon.v1.ExecutorMessage.record_request:type_name -> cordon.v1.RecordRequest
-	14, // 4: cordon.v1.ExecutorMessage.record_page:type_name -> cordon.v1.RecordPage
-	15, // 5: cordon.v1.ExecutorMessage.part_request:type_name -> cordon.v1.PartRequest
-	16, // 6: cordon.v1.ExecutorMessage.state_part:type_name -> cordon.v1.StatePart
-	11, // 7: cordon.v1.ExecutorMessage.height_request:type_name -> cordon.v1.HeightRequest
-	12, // 8: cordon.v1.ExecutorMessage.height_report:type_name -> cordon.v1.HeightReport
-	1,  // 9: cordon.v1.ExecutorMessage.partial_values:type_name -> cordon.v1.PartialValues
-	2,  // 10: cordon.v1.ExecutorMessage.partial_request:type_name -> cordon.v1.PartialRequest
-	17, // 11: cordon.v1.ValueList.values:type_name -> cordon.v1.Value
-	9,  // 12: cordon.v1.BlockRecord.writes:type_name -> cordon.v1.RecordWrite
-	8,  // 13: cordon.v1.BlockRecord.queries:type_name -> cordon.v1.StoredQueries
-	18, // 14: cordon.v1.BlockRecord.snapshots:type_name -> cordon.v1.SnapshotSchedule
-	19, // 15: cordon.v1.HeightReport.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	13, // 16: cordon.v1.RecordPage.request:type_name -> cordon.v1.RecordRequest
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 3: cordon.v1.ExecutorMessage.record_request:type_name -> cordon.v1.RecordRequest
+	15, // 4: cordon.v1.ExecutorMessage.record_page:type_name -> cordon.v1.RecordPage
+	16, // 5: cordon.v1.ExecutorMessage.part_request:type_name -> cordon.v1.PartRequest
+	17, // 6: cordon.v1.ExecutorMessage.state_part:type_name -> cordon.v1.StatePart
+	12, // 7: cordon.v1.ExecutorMessage.height_request:type_name -> cordon.v1.HeightRequest
+	13, // 8: cordon.v1.ExecutorMessage.height_report:type_name -> cordon.v1.HeightReport
+	11, // 9: cordon.v1.ExecutorMessage.link_check:type_name -> cordon.v1.LinkCheck
+	1,  // 10: cordon.v1.ExecutorMessage.partial_values:type_name -> cordon.v1.PartialValues
+	2,  // 11: cordon.v1.ExecutorMessage.partial_request:type_name -> cordon.v1.PartialRequest
+	18, // 12: cordon.v1.ValueList.values:type_name -> cordon.v1.Value
+	9,  // 13: cordon.v1.BlockRecord.writes:type_name -> cordon.v1.RecordWrite
+	8,  // 14: cordon.v1.BlockRecord.queries:type_name -> cordon.v1.StoredQueries
+	19, // 15: cordon.v1.BlockRecord.snapshots:type_name -> cordon.v1.SnapshotSchedule
+	20, // 16: cordon.v1.HeightReport.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	14, // 17: cordon.v1.RecordPage.request:type_name -> cordon.v1.RecordRequest
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_executor_proto_init() }
@@ -1682,6 +1761,7 @@ func file_cordon_v1_executor_proto_init() {
 		(*ExecutorMessage_StatePart)(nil),
 		(*ExecutorMessage_HeightRequest)(nil),
 		(*ExecutorMessage_HeightReport)(nil),
+		(*ExecutorMessage_LinkCheck)(nil),
 		(*ExecutorMessage_PartialValues)(nil),
 		(*ExecutorMessage_PartialRequest)(nil),
 	}
@@ -1691,7 +1771,7 @@ func file_cordon_v1_executor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_executor_proto_rawDesc), len(file_cordon_v1_executor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,6 +44,8 @@ type Outbox struct {
 	account *stream.Account
 	// lastStored is the last release that the store has. A bundle is sent before it is stored.
 	lastStored uint64
+	// lag compares lastStored with the releases that the connected filters have certified.
+	lag *node.LagMonitor
 	// links is indexed like the row.
 	links []*filterLink
 	// listStoredEnds returns how far the dependencies are stored.
@@ -79,6 +81,7 @@ func NewOutbox(
 		resolveSessions: resolveSessions,
 		recent:          stream.NewCache[*wire.Message](lastSequence + 1),
 		lastStored:      lastSequence,
+		lag:             node.NewLagMonitor(env, node.ContributionTimeout),
 		listStoredEnds:  listStoredEnds,
 	}
 	o.account = quota.NewAccount(o.evictRelease)
@@ -163,6 +166,7 @@ func (o *Outbox) evictRelease() {
 // SkipTo announces the releases through lastSequence, which a state transfer stored.
 func (o *Outbox) SkipTo(lastSequence uint64) {
 	o.lastStored = lastSequence
+	o.updateLag()
 	o.recent.DropBefore(lastSequence+1, o.refundRelease)
 	o.resumeSenders()
 }
@@ -171,7 +175,7 @@ func (o *Outbox) SkipTo(lastSequence uint64) {
 func (o *Outbox) SetLastStored(lastSequence uint64) {
 	wasUnreadable := o.lastStored+1 < o.recent.GetFirst()
 	o.lastStored = lastSequence
-	if wasUnreadable {
+	if o.updateLag(); wasUnreadable {
 		o.resumeSenders()
 	}
 }
@@ -187,7 +191,22 @@ func (o *Outbox) HandleAck(filter ledger.NodeID, ack *wire.Ack) {
 	}
 	o.recent.DropBefore(firstNeeded, o.refundRelease)
 	link.sender.HandleAck(ack)
+	o.updateLag()
 }
+
+// updateLag takes the lowest acknowledgement, so that one faulty filter cannot make the executor lag.
+func (o *Outbox) updateLag() {
+	var releasedEnd uint64
+	for _, link := range o.links {
+		if link.ackedNext > 0 && !o.env.IsLinkDown(link.filter) {
+			releasedEnd = min(cmp.Or(releasedEnd, link.ackedNext), link.ackedNext)
+		}
+	}
+	o.lag.NoteProgress(o.lastStored+1, releasedEnd)
+}
+
+// IsLagging reports whether the store lacks a release that the other executors certified over node.ContributionTimeout ago.
+func (o *Outbox) IsLagging() bool { return o.lag.IsLagging() }
 
 // loadMessage returns a cached release, or returns nil and reads it from disk.
 func (o *Outbox) loadMessage(link *filterLink, sequence, firstBodyHeight uint64) *wire.Message {

@@ -97,6 +97,8 @@ type Mempool struct {
 	// pool and checker are set while this orderer is a voter.
 	pool    *pool
 	checker *blockChecker
+	// lastOrderedHeight is that of the last block, in this run, that has delivered a batch of outbox.
+	lastOrderedHeight uint64
 }
 
 // New returns a mempool that resumes from snapshot.
@@ -147,6 +149,9 @@ func (m *Mempool) SubmitBatch(submissions []*ledger.Submission, onDelivered func
 
 // HasUnorderedBatch reports whether one of this orderer's batches is in no delivered block yet.
 func (m *Mempool) HasUnorderedBatch() bool { return len(m.outbox.queue) > 0 }
+
+// GetLastOrderedHeight returns the last block with one of this orderer's batches, or zero if this run has delivered none.
+func (m *Mempool) GetLastOrderedHeight() uint64 { return m.lastOrderedHeight }
 
 // IsOverloaded reports whether this orderer's unordered batches have reached their quota.
 func (m *Mempool) IsOverloaded() bool { return m.outbox.usage.hasReached(outboxQuota) }
@@ -215,6 +220,9 @@ func (m *Mempool) NoteCommitted(block *consensus.Block) {
 // NoteDelivered takes each delivered block, with the batches that this orderer holds of it.
 func (m *Mempool) NoteDelivered(header *ledger.Header, batches []*ledger.Batch) {
 	m.peerBatches.noteDelivered(header, batches)
+	if slices.ContainsFunc(batches, func(batch *ledger.Batch) bool { return m.outbox.findBody(batch.Digest) != nil }) {
+		m.lastOrderedHeight = header.Height
+	}
 	m.outbox.noteDelivered(header, batches)
 }
 

@@ -86,7 +86,7 @@ func (e *hostEnv) Send(message *wire.Message, to ...ledger.NodeID) {
 // RunAsync runs work and done as separate events, so that a crash can fall between them.
 func (e *hostEnv) RunAsync(work, done func()) {
 	n := e.network
-	e.schedule(n.drawDuration(0, n.MaxJobDelay/2), func() {
+	e.schedule(e.host.JobDelay+n.drawDuration(0, n.MaxJobDelay/2), func() {
 		work()
 		e.schedule(n.drawDuration(0, n.MaxJobDelay/2), done)
 	})

@@ -37,6 +37,8 @@ type Host struct {
 	// runQueue holds the due events that wait for the host, each of which takes eventCost.
 	runQueue  []*event
 	eventCost time.Duration
+	// JobDelay precedes each job of the host, as a disk that hangs would.
+	JobDelay time.Duration
 }
 
 // GetID returns the host's identity.

@@ -42,6 +42,9 @@ type Log struct {
 	// buffer holds the records that no flush has taken, and flushing those of the running flush.
 	buffer, flushing *kv.Batch
 	isFlushing       bool
+	// flushLag compares flushCount, the number of finished flushes, with that of the started ones.
+	flushLag   *node.LagMonitor
+	flushCount uint64
 	// isWritingCopied is true while a job beside the flushes writes copied bodies to their segment.
 	isWritingCopied bool
 	// startTimer has no delay. It starts a flush after the other events of the round, whose writes then share the sync.
@@ -75,6 +78,7 @@ func Open(env node.Env, store kv.Store) (*Log, error) {
 	if err := l.indexAdoptedBodies(); err != nil {
 		return nil, fmt.Errorf("index the adopted segments: %w", err)
 	}
+	l.flushLag = node.NewLagMonitor(env, node.ContributionTimeout)
 	l.startTimer = env.NewTimer(l.startFlush)
 	l.ageTimer = env.NewTimer(func() { l.AwaitSync(l.writeCount, func() {}) })
 	return l, nil
@@ -161,6 +165,9 @@ func (l *Log) PrepareRead(location batchlog.Location) func() ([]byte, error) {
 // IsCongested reports whether the caller should take no data that it can ask for again.
 func (l *Log) IsCongested() bool { return l.countBufferedBytes() >= congestedBytes }
 
+// IsStalled reports whether the running flush has taken over node.ContributionTimeout.
+func (l *Log) IsStalled() bool { return l.flushLag.IsLagging() }
+
 func (l *Log) countBufferedBytes() int { return l.buffer.GetSizeBytes() + l.copies.appendedBytes }
 
 // CountWrites returns the number of records that have been set or deleted.
@@ -216,6 +223,7 @@ func (l *Log) startFlush() {
 		setSegmentLength(records, segment, length)
 	}
 	writeCount, needsSync, startedAt := l.writeCount, len(l.waiters) > 0 || l.scheduledCount > l.syncedCount, l.env.Now()
+	l.flushLag.NoteProgress(l.flushCount, l.flushCount+1)
 	var err error
 	l.env.RunAsync(func() {
 		if err = bodies.Write(); err == nil && records.Len() > 0 {
@@ -229,6 +237,8 @@ func (l *Log) startFlush() {
 			l.env.Fail(fmt.Errorf("write the log: %w", err))
 			return
 		}
+		l.flushCount++
+		l.flushLag.NoteProgress(l.flushCount, l.flushCount)
 		l.bodies.FinishFlush(bodies)
 		records.Reset()
 		if needsSync {
