@@ -101,9 +101,21 @@ func (t *tracer) findContainmentEntries(child string) (entries []Entry, err erro
 	if err != nil {
 		return nil, err
 	}
+	namesParent := func(entry Entry) bool {
+		return entry.Type == epcis.AggregationEvent && entry.Parent != "" && slices.Contains(entry.Children, child)
+	}
+	var lookups []interval
+	for _, entry := range childEntries {
+		if namesParent(entry) {
+			lookups = append(lookups, interval{identifier: entry.Parent})
+		}
+	}
+	if err := t.prefetchEntries(lookups); err != nil {
+		return nil, err
+	}
 	parents := map[string]bool{}
 	for _, entry := range childEntries {
-		isAggregation := entry.Type == epcis.AggregationEvent && entry.Parent != "" && slices.Contains(entry.Children, child)
+		isAggregation := namesParent(entry)
 		if isAggregation || deletesObject(entry.Event, child) {
 			entries = append(entries, entry)
 		}

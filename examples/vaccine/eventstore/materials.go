@@ -8,7 +8,7 @@ import (
 
 // followMaterials follows the raw materials that followInterval has postponed, one generation at a time.
 func (t *tracer) followMaterials() error {
-	for len(t.materials) > 0 {
+	for t.roundCount = 0; len(t.materials) > 0; {
 		generation := t.materials
 		t.materials = nil
 		if err := t.prefetchEntries(generation); err != nil {
@@ -23,7 +23,7 @@ func (t *tracer) followMaterials() error {
 	return nil
 }
 
-// prefetchEntries looks up as many of the identifiers of intervals as the limit allows, concurrently.
+// prefetchEntries looks up as many of the identifiers of intervals as the limits allow, concurrently.
 func (t *tracer) prefetchEntries(intervals []interval) error {
 	var identifiers []string
 	for _, each := range intervals {
@@ -33,6 +33,10 @@ func (t *tracer) prefetchEntries(intervals []interval) error {
 	}
 	identifiers = slices.Compact(slices.Sorted(slices.Values(identifiers)))
 	identifiers = identifiers[:min(len(identifiers), max(maxTraceIdentifiers-len(t.cache), 0))]
+	if len(identifiers) == 0 || t.roundCount >= maxLookupRounds {
+		return nil
+	}
+	t.roundCount++
 	results := make([][]Entry, len(identifiers))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentLookups)

@@ -55,3 +55,31 @@ func TestStatedLotsAreLookedUpConcurrently(t *testing.T) {
 		}
 	})
 }
+
+func TestPartnersContainersTakeFewRoundsOfLookups(t *testing.T) {
+	const containerCount, lookupDuration = 2 * maxLookupRounds, time.Second
+	for isNested, maxRoundCount := range map[bool]int{true: maxLookupRounds, false: 2 + containerCount/maxConcurrentLookups} {
+		entriesByIdentifier, child := map[string][]Entry{}, "PACK"
+		for index := range containerCount {
+			parent := fmt.Sprint("urn:case:", index)
+			entry := newEntry(t, "b", 1, parent, "Aggregation", fmt.Sprintf(`'action':'ADD','parentID':'%s','childEPCs':['%s']`, parent, child))
+			if entry.Time = entry.Time.Add(time.Duration(index)); isNested {
+				child = parent
+			}
+			for _, identifier := range entry.ListIdentifiers() {
+				entriesByIdentifier[identifier] = append(entriesByIdentifier[identifier], entry)
+			}
+		}
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			tracer := newTracer(testPack, func(identifier string) ([]Entry, error) {
+				time.Sleep(lookupDuration)
+				return slices.Clone(entriesByIdentifier[identifier]), nil
+			})
+			err := tracer.followPack()
+			if roundCount := int(time.Since(start) / lookupDuration); err != nil || roundCount > maxRoundCount || tracer.isIncomplete != isNested {
+				t.Errorf("with isNested %t, the trace took %d rounds, with isIncomplete %t and the error %v", isNested, roundCount, tracer.isIncomplete, err)
+			}
+		})
+	}
+}

@@ -14,8 +14,12 @@ import (
 // maxTraceIdentifiers bounds the containers, lots and raw materials that one trace follows.
 const maxTraceIdentifiers = 10_000
 
+// maxLookupRounds bounds the lookups that wait for an earlier one, separately for the pack's containers, its lots and its raw materials.
+// Each link of a chain takes a round trip, and any partner can state a chain.
+const maxLookupRounds = 500
+
 // ErrIncompleteTrace comes with a trace that lacks the events of some containers or raw materials. It has the lots' recalls.
-var ErrIncompleteTrace = fmt.Errorf("the trace follows only %d containers, lots and raw materials", maxTraceIdentifiers)
+var ErrIncompleteTrace = fmt.Errorf("the trace follows only %d containers, lots and raw materials, in %d steps", maxTraceIdentifiers, maxLookupRounds)
 
 var endOfTime = time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC)
 
@@ -59,6 +63,7 @@ func (v *View) Trace(ctx context.Context, pack string) ([]TraceEvent, error) {
 	if len(t.history) > 0 {
 		lots = append(lots, buildLotIDs(canonical, epcis.ListLinkLots(pack))...)
 	}
+	t.roundCount = 0
 	for _, lot := range lots {
 		t.packLots[lot] = true
 		if err := t.followInterval(interval{identifier: lot, end: endOfTime, isLot: true}); err != nil {
@@ -102,6 +107,8 @@ type tracer struct {
 	// materials wait for followMaterials, so that they use only what the pack leaves of maxTraceIdentifiers.
 	materials    []interval
 	isIncomplete bool
+	// roundCount counts towards maxLookupRounds.
+	roundCount int
 
 	// These are indexed by event ID. recallClaims excludes the recalls of raw materials.
 	history      map[string]TraceEvent
@@ -291,13 +298,10 @@ func (t *tracer) findValidEntries(identifier string) ([]Entry, error) {
 	if entries, exists := t.cache[identifier]; exists {
 		return entries, nil
 	}
-	if len(t.cache) >= maxTraceIdentifiers {
-		t.isIncomplete = true
-		return nil, nil
-	}
-	entries, err := t.find(identifier)
-	t.storeEntries(identifier, entries)
-	return t.cache[identifier], err
+	err := t.prefetchEntries([]interval{{identifier: identifier}})
+	entries, exists := t.cache[identifier]
+	t.isIncomplete = t.isIncomplete || !exists
+	return entries, err
 }
 
 func (t *tracer) storeEntries(identifier string, entries []Entry) {
