@@ -1,6 +1,7 @@
 package company
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -206,11 +207,12 @@ func (d *Directory) keepKnownKeys(manifest Manifest) *wire.Company {
 	if !isKnown || len(d.state.Collections) == 0 {
 		return manifest.Company
 	}
-	err := update.CheckCompaniesKept([]*wire.Company{known.Company}, []*wire.Company{manifest.Company})
+	err := update.CheckCompaniesKept([]*wire.Company{adoptRepeatedReplacements(known.Company, manifest.Company)}, []*wire.Company{manifest.Company})
 	if err == nil {
 		return manifest.Company
 	}
-	d.warnings = append(d.warnings, fmt.Sprintf(`kept the earlier keys of %q, whose new manifest contradicts them: %v; that company may need "cordon company recover"`,
+	d.warnings = append(d.warnings, fmt.Sprintf(`kept the earlier keys of %q, whose new manifest contradicts them: %v; that company must run "cordon company recover", `+
+		"or else repeat the replacement",
 		manifest.Company.Name, err))
 	kept := proto.CloneOf(known.Company)
 	for _, entry := range manifest.Company.CertificateGenerations {
@@ -220,6 +222,23 @@ func (d *Directory) keepKnownKeys(manifest Manifest) *wire.Company {
 		}
 	}
 	return kept
+}
+
+// adoptRepeatedReplacements returns known with the replacements of orderers in later, if that trusts none of the keys that known retires.
+// A company that has lost a replacement with its directory can only repeat it, with another new key.
+func adoptRepeatedReplacements(known, later *wire.Company) *wire.Company {
+	adopted := proto.CloneOf(known)
+	for _, retired := range known.RetiredKeys {
+		orderer := ledger.NodeID(retired.GetOrderer())
+		shard, index := orderer.Cluster().Shard, orderer.Index()
+		if len(later.RetiredKeys) < len(known.RetiredKeys) || shard >= len(later.Clusters) || index >= len(later.Clusters[shard].OrdererKeys) ||
+			bytes.Equal(later.Clusters[shard].OrdererKeys[index], retired.GetKey()) {
+			return known
+		}
+		adopted.Clusters[shard].OrdererKeys[index] = later.Clusters[shard].OrdererKeys[index]
+	}
+	adopted.RetiredKeys = later.RetiredKeys
+	return adopted
 }
 
 func (d *Directory) checkPeer(manifest Manifest) error {

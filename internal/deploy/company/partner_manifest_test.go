@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
@@ -35,6 +37,15 @@ func TestContradictoryPartnerManifestBlocksNoUpdate(t *testing.T) {
 		c := startBundledCeremony(t)
 		c.forkPartner(replacesAgain)
 		c.requireUpdateWithAddress("10.0.2.201:7400")
+		// Only the repeated replacement retires the key that the lost one retired.
+		c.runSteps("a", func(d *Directory) error {
+			var published Manifest
+			err := readJSON(GetManifestPath(c.exchange, "b"), &published, &published.FormatVersion)
+			if isAdopted := proto.Equal(d.state.Peers["b"].Company, published.Company); isAdopted != replacesAgain {
+				t.Errorf("with replacesAgain %t, the directory has adopted the partner's keys: %t", replacesAgain, isAdopted)
+			}
+			return err
+		})
 	}
 }
 
