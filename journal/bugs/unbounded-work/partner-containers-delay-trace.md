@@ -2,7 +2,7 @@
 
 **Found by** a model's reading of the example, and reproduced in a unit test.
 
-**How it showed.** A pack in 1,000 nested containers, or in 1,000 successive ones, took 1,001 lookups in sequence. Any partner can state up to 10,000.
+**How it showed.** A pack in 1,000 nested containers took 1,001 lookups in sequence. Successive containers were looked up one at a time too. Any partner can state up to 10,000.
 
 **Cause.** The trace bounded the number of identifiers, but looked up each container only after the previous one.
 
