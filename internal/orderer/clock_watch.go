@@ -25,7 +25,7 @@ type clockWatch struct {
 
 func newClockWatch(env node.Env, faultBound int) *clockWatch {
 	w := &clockWatch{env: env, faultBound: faultBound, differingPeers: map[ledger.NodeID]bool{}}
-	w.timer = node.NewPeriodicTimer(env, func() {
+	w.timer = env.NewTimer(func() {
 		if w.isSkewed() && w.log.voter != nil {
 			w.start(w.log)
 		} else {
