@@ -189,6 +189,11 @@ func (r *resolver) resolveWritingCalls(body *wire.Transaction, snapshot *contrac
 		// A fence would refuse the call, which may have applied. Only an encoding that meets the outcome learns its format.
 		return r.submitRejectedCalls(body, snapshot)
 	}
+	if isRefused, err := r.isRefusedOutsideRights(current); err != nil {
+		return nil, err
+	} else if isRefused {
+		return r.submitRejectedCalls(body, snapshot)
+	}
 	if err := r.blockUsedKey(current, use); err != nil {
 		return nil, err
 	}
@@ -196,6 +201,17 @@ func (r *resolver) resolveWritingCalls(body *wire.Transaction, snapshot *contrac
 		return r.submitRejectedCalls(body, snapshot)
 	}
 	return r.submitCalls(current, use)
+}
+
+// isRefusedOutsideRights reports whether the client may not send current, and every shard has a fence, as after a final refusal.
+// The nodes reject current before it meets a fence, so only the encoding without keys can return that refusal.
+func (r *resolver) isRefusedOutsideRights(current *contract.Transaction) (bool, error) {
+	c := r.call
+	if c.hasFreshKey || c.owner.identity.FindCredential(c.target.Collection, current, time.Now()) >= 0 {
+		return false, nil
+	}
+	use, err := r.searchShards(c.target.getAllShards())
+	return use.recordShards == c.target.getAllShards() && len(use.outcomePositions) == 0, err
 }
 
 // resolveCallsWithoutWrite is resolveWritingCalls if current only reads, or if the installed versions fail with invalid.
