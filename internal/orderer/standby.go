@@ -34,10 +34,18 @@ type standby struct {
 	// unfinalized is a notarized chain from the committed block. It may be abandoned, so only its source can extend it.
 	unfinalized []*consensus.Block
 	source      ledger.NodeID
-	// syncedAt is when this orderer last got a partner's latest block. minFreshHeight was the committed height at the first
+	// witnesses has the partners' orderers that have sent their latest block since the last synchronization.
+	witnesses map[ledger.ClusterID]standbyWitnesses
+	// syncedAt is a time at which this orderer had the latest block of an honest partner. minFreshHeight was the committed height at the first
 	// such time after a pause.
 	syncedAt       time.Time
 	minFreshHeight uint64
+}
+
+// standbyWitnesses has a bit for each orderer of one cluster, of which the first has answered at firstAt.
+type standbyWitnesses struct {
+	orderers uint32
+	firstAt  time.Time
 }
 
 func (s *standby) getMinFreshHeight(moment time.Time) uint64 {
@@ -47,11 +55,27 @@ func (s *standby) getMinFreshHeight(moment time.Time) uint64 {
 	return s.minFreshHeight
 }
 
-func (s *standby) noteSynchronized() {
-	if timing.GetRemaining(vector.FreshnessBound, s.syncedAt, s.log.env.Now()) == 0 {
+func (s *standby) isWitness(id ledger.NodeID) bool {
+	return s.witnesses[id.Cluster()].orderers&(1<<id.Index()) != 0
+}
+
+// addWitness takes an orderer that has no further block. Up to f of a cluster may be faulty or outdated.
+func (s *standby) addWitness(id ledger.NodeID) {
+	witnesses, now := s.witnesses[id.Cluster()], s.log.env.Now()
+	if witnesses.orderers == 0 {
+		witnesses.firstAt = now
+	}
+	if witnesses.orderers |= 1 << id.Index(); countBits(witnesses.orderers) <= s.log.directory.OrdererFaults {
+		if s.witnesses == nil {
+			s.witnesses = map[ledger.ClusterID]standbyWitnesses{}
+		}
+		s.witnesses[id.Cluster()] = witnesses
+		return
+	}
+	if timing.GetRemaining(vector.FreshnessBound, s.syncedAt, now) == 0 {
 		s.minFreshHeight = s.log.history.committed.Height
 	}
-	s.syncedAt = s.log.env.Now()
+	s.syncedAt, s.witnesses = witnesses.firstAt, nil
 }
 
 func (s *standby) isNeeded() bool {
@@ -72,7 +96,7 @@ func (s *standby) fetchBlocks() {
 	partners := slices.DeleteFunc(slices.Clone(committee.Voters), func(id ledger.NodeID) bool { return id.Cluster().Company == l.self.Cluster().Company })
 	s.transfer = l.fetcher.StartTransfer(fetch.Request{
 		Collection: l.collection.ID, Priority: fetch.PriorityCatchUp, MaxBytes: ledger.MaxMessageBytes,
-		ListSources: func() []ledger.NodeID { return partners },
+		ListSources: func() []ledger.NodeID { return slices.DeleteFunc(slices.Clone(partners), s.isWitness) },
 		BuildQuery: func(source ledger.NodeID) *wire.Message {
 			request := &wire.BlockRequest{FirstHeight: l.history.committed.Height + 1}
 			if source == s.source {
@@ -88,7 +112,7 @@ func (s *standby) fetchBlocks() {
 
 func (s *standby) endTransfer() {
 	s.transfer.Cancel()
-	s.endedAt, s.unfinalized = s.log.env.Now(), nil
+	s.endedAt, s.unfinalized, s.witnesses = s.log.env.Now(), nil, nil
 }
 
 // getLastHeader returns the parent of the next block to fetch. It drops a chain that the committed block has passed.
@@ -116,14 +140,28 @@ func (s *standby) handleResponse(source ledger.NodeID, response *wire.Message) e
 	}
 	addedCount := int(s.getLastHeader().Height + 1 - firstHeight)
 	if addedCount == len(response.GetBlocks().GetBlocks()) && addedCount <= maxLastResponseBlocks && byteCount <= maxLastResponseBytes {
-		s.noteSynchronized()
+		s.addWitness(source)
 	}
+	defer s.preferNextWitness(source.Cluster())
 	if addedCount == 0 {
 		return fetch.ErrUnavailable
 	}
 	s.transfer.Cancel()
 	s.fetchBlocks()
 	return nil
+}
+
+// preferNextWitness keeps a synchronization to f+1 round trips, however many partners there are.
+func (s *standby) preferNextWitness(cluster ledger.ClusterID) {
+	if s.witnesses[cluster].orderers == 0 || !s.transfer.IsActive() {
+		return
+	}
+	for _, id := range s.log.directory.ListOrderers(cluster) {
+		if !s.isWitness(id) && !s.log.env.IsLinkDown(id) {
+			s.transfer.PreferSource(id)
+			return
+		}
+	}
 }
 
 // addBlocks commits the blocks through the last finalized one. It leaves the end of an epoch to the seat.
