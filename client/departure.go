@@ -66,16 +66,23 @@ func (c *Client) findDeparture(ctx context.Context, source installedEnd) (*wire.
 		if err != nil {
 			return nil, err
 		}
-		for _, departure := range snapshot.manifest.Departures {
-			if departure.Signer == c.GetCompany() && bytes.Equal(departure.Address, source.GetAddress()) {
-				return departure, nil
-			}
+		if departure := snapshot.findDeparture(source, c.GetCompany()); departure != nil {
+			return departure, nil
 		}
 	}
 	return nil, nil
 }
 
-// announceDepartures tries to record the company's departures from the other ends of all channels of target.
+func (s *contractSnapshot) findDeparture(source installedEnd, signer string) *wire.SignerDeparture {
+	for _, departure := range s.manifest.Departures {
+		if departure.Signer == signer && bytes.Equal(departure.Address, source.GetAddress()) {
+			return departure
+		}
+	}
+	return nil
+}
+
+// announceDepartures tries to record the company's departures from the other ends of all channels of target, and those of their removed signers.
 func (c *Client) announceDepartures(ctx context.Context, target *collectionState) {
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -90,7 +97,9 @@ func (c *Client) announceDepartures(ctx context.Context, target *collectionState
 		}
 		for _, end := range version.program.Load().Channels {
 			if peer := c.findPeerCollection(target, end); peer != nil {
-				group.Go(func() { c.announceAnyDeparture(ctx, installedEnd{end, target, entry.Name}, peer) })
+				source := installedEnd{end, target, entry.Name}
+				group.Go(func() { c.announceAnyDeparture(ctx, source, peer) })
+				group.Go(func() { _ = c.announceRemovals(ctx, source) }) // The next round repeats it.
 			}
 		}
 	}
@@ -122,9 +131,7 @@ func (t *transfer) refundAfterDeparture(ctx context.Context, source installedEnd
 	ownBit := source.GetSignerBit(c.GetCompany())
 	if err == nil && (sent.RejectionSigners&ownBit == 0 || time.Since(t.deliveredAt) > redeliveryInterval) {
 		if err = c.announceDeparture(ctx, source, departure); err == nil {
-			sent, err = c.submitDelivery(ctx, source, &wire.MessageDelivery{
-				Address: source.GetAddress(), Nonce: sent.Nonce, Data: sent.Data, Name: t.Name, Verdict: departureRefund.Verdict,
-			}, nil)
+			sent, err = t.requestRefund(ctx, source, sent)
 			t.deliveredAt = time.Now()
 		}
 	}
@@ -140,6 +147,13 @@ func (t *transfer) refundAfterDeparture(ctx context.Context, source installedEnd
 	}
 	t.WaitingFor = source.ListMissingSigners(sent.RejectionSigners)
 	return nil
+}
+
+// requestRefund delivers a rejection without an attestation, and returns the source's record of the message afterwards.
+func (t *transfer) requestRefund(ctx context.Context, source installedEnd, sent *wire.MessageRecord) (*wire.MessageRecord, error) {
+	return t.owner.submitDelivery(ctx, source, &wire.MessageDelivery{
+		Address: source.GetAddress(), Nonce: sent.Nonce, Data: sent.Data, Name: t.Name, Verdict: wire.MessageVerdict_MESSAGE_VERDICT_REJECTED,
+	}, nil)
 }
 
 // findRefund takes the end of a settled message of which the company's copy of the destination has no verdict.

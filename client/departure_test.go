@@ -70,7 +70,8 @@ func TestAttestationInTheBlockOfTheDeparturePreventsRefund(t *testing.T) {
 	require.SkipIfShort(t)
 	t.Parallel()
 	runSupplyChain(t, ledger.CurrentFormat, 0, func(s *supplyChain) {
-		shipment := s.shipLot("lot")
+		// One query attests only a message that the signer has sent itself.
+		shipment := s.shipLotAsSigner("lot")
 		s.removeSigner(destinationName)
 		s.closeCollection(destinationName, signerID)
 		c, ctx, sent := s.companyClients[signerID], s.newContext(time.Minute), shipment.Events[0].parseSentMessage()

@@ -23,8 +23,8 @@ const maxMessageBatchSize = 32
 type messageBatchers struct {
 	reads      batcher[messageBatchKey, []byte, attestedRecord]
 	deliveries batcher[messageBatchKey, Operation, deliveryResult]
-	// closureChecks has no request data, since one transaction answers all requests of a batch.
-	closureChecks batcher[messageBatchKey, struct{}, struct{}]
+	// closureChecks and removals have no request data, since one transaction answers all requests of a batch.
+	closureChecks, removals batcher[messageBatchKey, struct{}, struct{}]
 	// The same holds for the reads of a departure and for its announcements.
 	departureReads, announcements batcher[messageBatchKey, struct{}, *wire.MessageAttestation]
 }

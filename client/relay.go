@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -101,7 +102,7 @@ func (r *relay) followCollection(target *collectionState) {
 		interval, err := maxMessagePollInterval, r.followMessages(target)
 		if errors.Is(err, ErrUnknownChannel) {
 			interval = channelSearchInterval
-		} else if r.ctx.Err() == nil {
+		} else if r.ctx.Err() == nil && !errors.Is(err, errMembersRemoved) {
 			r.reportError(target, fmt.Errorf("read the open messages of %q: %w", target.Name, err))
 		}
 		select {
@@ -128,8 +129,8 @@ func (r *relay) followReleaseKeys(ctx context.Context, target *collectionState) 
 		if err == nil {
 			err = r.owner.announceReleaseKeys(interval, end, announced)
 		}
-		// A copy that refuses deliveries needs no keys.
-		if err != nil && ctx.Err() == nil && getRefusalReason(err) != ReasonCollectionClosed && !errors.Is(err, ErrMinorityClosure) {
+		// A copy that refuses deliveries needs no keys, nor does one whose channels the company does not sign.
+		if err != nil && ctx.Err() == nil && getRefusalReason(err) != ReasonCollectionClosed && !errors.Is(err, ErrMinorityClosure) && !errors.Is(err, ErrUnknownChannel) {
 			r.reportError(target, fmt.Errorf("announce the release keys in %q: %w", target.Name, err))
 		}
 		<-interval.Done()
@@ -137,15 +138,25 @@ func (r *relay) followReleaseKeys(ctx context.Context, target *collectionState) 
 	}
 }
 
-// followDepartures makes target refuse to send on each channel whose other end the company has left.
-func (r *relay) followDepartures(ctx context.Context, target *collectionState) {
-	for ctx.Err() == nil {
+// followDepartures makes target refuse to send on each channel whose other end the company has left. It returns once ctx ends,
+// or once target has removed more than removedCount members.
+func (r *relay) followDepartures(ctx context.Context, target *collectionState, removedCount int) {
+	for ctx.Err() == nil && countRemovedMembers(target) <= removedCount {
 		interval, cancel := context.WithTimeout(ctx, channelSearchInterval)
 		// The attempts at open messages report an end that does not answer.
-		r.owner.announceDepartures(interval, target)
-		<-interval.Done()
+		if r.owner.announceDepartures(interval, target); countRemovedMembers(target) <= removedCount {
+			<-interval.Done()
+		}
 		cancel()
 	}
+}
+
+// countRemovedMembers requires cached contracts of target. It counts none before format 4, in which no removal refunds a message.
+func countRemovedMembers(target *collectionState) int {
+	if !target.getFormat().GetRules().RefundsAfterDeparture {
+		return 0
+	}
+	return len(target.contracts.snapshot.Load().manifest.RemovedMembers)
 }
 
 // followMessages queues the open messages of target, and then each new one. It always returns an error.
@@ -153,13 +164,20 @@ func (r *relay) followMessages(target *collectionState) error {
 	c := r.owner
 	ctx, cancel := context.WithTimeout(r.ctx, relayAttemptTimeout)
 	defer cancel()
-	if _, err := r.findDeliverableEnd(ctx, target); err != nil {
+	_, err := c.findEnd(ctx, target, func(end *channel.End) bool {
+		return c.findPeerCollection(target, end) != nil || c.hasOnlyRemovedSigners(installedEnd{End: end, target: target})
+	})
+	if err != nil {
 		return err
 	}
-	following, stopFollowing := context.WithCancel(r.ctx)
-	defer stopFollowing()
+	following, stopFollowing := context.WithCancelCause(r.ctx)
+	defer stopFollowing(nil)
+	removedCount := countRemovedMembers(target)
 	r.goroutines.Go(func() { r.followReleaseKeys(following, target) })
-	r.goroutines.Go(func() { r.followDepartures(following, target) })
+	r.goroutines.Go(func() {
+		r.followDepartures(following, target, removedCount)
+		stopFollowing(errMembersRemoved)
+	})
 	position, err := c.GetPosition(ctx, target.Name)
 	if err != nil {
 		return err
@@ -172,9 +190,9 @@ func (r *relay) followMessages(target *collectionState) error {
 		r.addMessage(target, record)
 	}
 	selection.At = nil
-	for change, err := range c.Watch(r.ctx, selection, channel.OutboxPrefix, position) {
+	for change, err := range c.Watch(following, selection, channel.OutboxPrefix, position) {
 		if err != nil {
-			return err
+			return cmp.Or(context.Cause(following), err)
 		}
 		for _, record := range change.Writes {
 			r.addMessage(target, record)

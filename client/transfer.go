@@ -77,8 +77,11 @@ func (t *transfer) getID() []byte {
 func (t *transfer) carryAttestations(ctx context.Context) error {
 	c, id := t.owner, t.getID()
 	source, destination, err := t.findEnds(ctx)
-	if err != nil || t.Status == MessageSent {
+	if err != nil {
 		return err
+	}
+	if t.Status == MessageSent {
+		return t.refundAfterRemoval(ctx, source)
 	}
 	// The source refunds no message that the company has asked it to attest, so this check comes first.
 	departure, err := c.readDeparture(ctx, source, destination, channel.BuildInboxKey(id))

@@ -55,3 +55,9 @@ func FindRefundLeaf(departure *wire.SignerDeparture, encodedRecord []byte) (leaf
 	}
 	return ComputeLeaf(record.Id, wire.MessageVerdict_MESSAGE_VERDICT_REJECTED), true
 }
+
+// IsUnmarked reports whether encodedRecord is an open message that another company than company has sent after markerPosition.
+func IsUnmarked(encodedRecord []byte, company uint32, markerPosition uint64) bool {
+	var record wire.MessageRecord
+	return record.UnmarshalVTUnsafe(encodedRecord) == nil && record.SentPosition > markerPosition && record.SendingCompany != company
+}

@@ -175,7 +175,7 @@ func (e *execution) runCall(call *wire.Call, input script.Call, references []uin
 	input.Collection, input.TimestampNs, input.Position, input.Records = e.Registry.collection.Name, e.TimestampNs, e.Position, records
 	*records = callRecords{
 		call: call, registry: e.Registry, program: e.Registry.installed[call.Contract].program, values: records.values[:0], input: input,
-		rules: e.Rules, settledNonce: e.settledNonce,
+		rules: e.Rules, settledNonce: e.settledNonce, callingCompany: e.Caller.GetCompany(),
 	}
 	for _, reference := range references {
 		records.values = append(records.values, e.records[reference])
@@ -239,9 +239,10 @@ type callRecords struct {
 	program  *script.Program
 	values   []*wire.Value
 	input    script.Call
-	// rules and settledNonce are those of the Environment.
-	rules        *ledger.Rules
-	settledNonce []byte
+	// rules, settledNonce and callingCompany are those of the Environment.
+	rules          *ledger.Rules
+	settledNonce   []byte
+	callingCompany uint32
 	// hasFalseKeys is set if the call failed because its client declared other keys than the contract.
 	hasFalseKeys bool
 	// hasBoundKeys is set once the contract has declared the same keys as the client.

@@ -31,7 +31,7 @@ func hasSameChannels(a, b *script.Program) bool {
 }
 
 // checkSentMessages refuses a delivery to a closed copy if its handler has sent a message that the copy of one of its signers
-// may never have, or may have with other data or on another channel. references are those of the handler's keys.
+// may never have, or may have with other data or on another channel. It follows the handler, whose keys have references.
 func (e *execution) checkSentMessages(call *wire.Call, d *delivery, references []uint16) *wire.Result {
 	if !e.isOwnCopy() {
 		return nil

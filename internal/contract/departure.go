@@ -22,13 +22,20 @@ const DepartureFunction = "@depart"
 
 // listDepartureKeys returns the signer's attestation markers on all shards, and last the key of its release key's generation.
 func (d *delivery) listDepartureKeys() (keys [][]byte) {
-	company, shardCount := ledger.CompanyID(d.Attestation.GetCompany()), len(d.Attestation.GetFirstReleaseKeys())
+	if d.options.Removal != nil {
+		return d.listRemovalKeys()
+	}
+	company := ledger.CompanyID(d.Attestation.GetCompany())
+	return append(d.listMarkerKeys(company, len(d.Attestation.GetFirstReleaseKeys())), channel.BuildGenerationKey(company, d.Attestation.GetShard()))
+}
+
+func (d *delivery) listMarkerKeys(company ledger.CompanyID, shardCount int) (keys [][]byte) {
 	for shard := range shardCount {
 		for _, address := range [...]string{hex.EncodeToString(d.end.GetAddress()), ""} {
 			keys = append(keys, channel.BuildAttestationMarkerKey(company, address, shard, shardCount))
 		}
 	}
-	return append(keys, channel.BuildGenerationKey(company, d.Attestation.GetShard()))
+	return keys
 }
 
 // executeDeparture is runOperation for a call of DepartureFunction.
@@ -44,10 +51,13 @@ func (e *execution) executeDeparture(call *wire.Call, result *wire.Result) *wire
 	if err != nil {
 		return buildDeliveryRefusal(err)
 	}
+	references := e.consumeKeys(len(call.Keys))
+	if result.Values = append(result.Values, &wire.Value{}); d.options.Removal != nil {
+		return e.executeRemoval(d, registry, references)
+	}
 	if len(d.Attestation.GetFirstReleaseKeys()) != registry.directory.ShardCount {
 		return buildDeliveryRefusal(errors.New("the departure lacks a release key for each shard"))
 	}
-	references := e.consumeKeys(len(call.Keys))
 	if !e.areMessageRecords(references, d.listDepartureKeys()) {
 		return buildDeliveryRefusal(errKeyMismatch)
 	}
@@ -59,11 +69,16 @@ func (e *execution) executeDeparture(call *wire.Call, result *wire.Result) *wire
 	if refusal != nil {
 		return refusal
 	}
-	if result.Values = append(result.Values, &wire.Value{}); registry.hasDeparted(company.Name, d.end.GetAddress()) {
-		return nil
+	e.recordDeparture(registry, &wire.SignerDeparture{Address: bytes.Clone(d.end.GetAddress()), Signer: company.Name}, markerReferences)
+	return nil
+}
+
+// recordDeparture returns registry with departure, unless it has one of that signer. markerReferences are those of the signer's markers.
+func (e *execution) recordDeparture(registry *Registry, departure *wire.SignerDeparture, markerReferences []uint16) *Registry {
+	if registry.hasDeparted(departure.Signer, departure.Address) {
+		return registry
 	}
-	// A restart may have lost markers.
-	departure := &wire.SignerDeparture{Address: bytes.Clone(d.end.GetAddress()), Signer: company.Name, LastAttestedPosition: e.Restarts.GetPosition()}
+	departure.LastAttestedPosition = e.Restarts.GetPosition() // A restart may have lost markers.
 	for _, reference := range markerReferences {
 		departure.LastAttestedPosition = max(departure.LastAttestedPosition, e.records[reference].GetPosition())
 	}
@@ -73,7 +88,7 @@ func (e *execution) executeDeparture(call *wire.Call, result *wire.Result) *wire
 		Departures: append(slices.Clip(registry.manifest.Departures), departure),
 	}
 	e.nextRegistry.encodedManifest = wire.Encode(e.nextRegistry.manifest)
-	return nil
+	return e.nextRegistry
 }
 
 func (r *Registry) hasDeparted(signer string, address []byte) bool {
@@ -81,9 +96,10 @@ func (r *Registry) hasDeparted(signer string, address []byte) bool {
 }
 
 // findNonattestingSigners returns the bits of the departed signers of end that have never attested its open message record.
-func (r *Registry) findNonattestingSigners(end *channel.End, record *wire.MessageRecord) (signerBits uint64) {
-	for _, departure := range r.manifest.Departures {
-		if bytes.Equal(departure.Address, end.GetAddress()) && record.SentPosition > departure.LastAttestedPosition {
+func (env *Environment) findNonattestingSigners(end *channel.End, record *wire.MessageRecord) (signerBits uint64) {
+	for _, departure := range env.Registry.manifest.Departures {
+		mayLackMarker := departure.IsRemoval && slices.Contains(env.RemovedMembers, record.SendingCompany)
+		if bytes.Equal(departure.Address, end.GetAddress()) && record.SentPosition > departure.LastAttestedPosition && !mayLackMarker {
 			signerBits |= end.GetSignerBit(departure.Signer)
 		}
 	}

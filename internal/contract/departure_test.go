@@ -103,3 +103,21 @@ func TestMinorityCopyAttestsOnlyDepartureFromItsOwnEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovalCountsAsRejectionOnlyOfTheRemovedSigner(t *testing.T) {
+	source, _ := newChannelEnds(t)
+	message := source.sendAmount(5)
+	submitRemoval := func(companies ...uint32) string {
+		options := &wire.DeliveryOptions{Removal: &wire.SignerRemoval{Companies: companies, ShardCount: 1}}
+		return source.submit(1, source.buildCall(DepartureFunction, wire.AppendEncoded(wire.Encode(&wire.MessageDelivery{Address: source.GetAddress()}), options)))
+	}
+	const refused = "REASON_CONTRACT_FAILED the channel has no removed signer, or"
+	requirePrefix(t, submitRemoval(2), refused)
+	source.env.RemovedMembers = []uint32{2}
+	requirePrefix(t, submitRemoval(3), refused)
+	requirePrefix(t, submitRemoval(2), "applied")
+	source.requestRefund(message)
+	source.requireBalance("-5")
+	source.deliver(message, rejected, 1)
+	source.requireBalance("0")
+}

@@ -43,6 +43,37 @@ func (c *channelEnd) returnAmount(owner uint32, message *wire.MessageRecord, amo
 	return c.getMessageRecord(c.BuildOutboxKey("name"))
 }
 
+// forwardRejection imports signer's rejection of the message with name into the closed copy of owner.
+func (c *channelEnd) forwardRejection(owner, signer uint32, name string, message *wire.MessageRecord) string {
+	delivery := c.attest(signer, message, rejected)
+	delivery.Name = name
+	return c.submit(owner, c.buildCall(DeliveryFunction, wire.AppendEncoded(wire.Encode(delivery), &wire.DeliveryOptions{IsForwarded: true})))
+}
+
+// The signers have exported the two verdicts in different orders, and each return has a number from a record.
+func TestCopiesThatImportTheSameFilesSendTheSameFollowUps(t *testing.T) {
+	source, destination := newChannelEnds(t)
+	source.installReturn(`add(ctx, 1); ctx.send("c", verdict["name"], ctx.get_json("balance"))`)
+	messages := map[string]*wire.MessageRecord{}
+	for _, name := range []string{"first", "second"} {
+		requirePrefix(t, source.submit(1, source.buildCall("pay", []any{name, 0})), "applied")
+		messages[name] = source.getMessageRecord(source.BuildOutboxKey(name))
+	}
+	for index, closed := range source.closeCopies() {
+		owner := uint32(index + 1)
+		for _, line := range []struct {
+			signer uint32
+			name   string
+		}{{1, "second"}, {2, "first"}, {2, "second"}, {1, "first"}} {
+			requirePrefix(t, closed.forwardRejection(owner, line.signer, line.name, messages[line.name]), "applied")
+		}
+		for name := range messages {
+			destination.deliver(closed.getMessageRecord(closed.BuildOutboxKey(name)), undecided, owner)
+		}
+	}
+	destination.requireBalance("3")
+}
+
 func TestDifferentVariantsOfFollowUpAreRejectedAndCanBeSentAgain(t *testing.T) {
 	source, destination := newChannelEnds(t)
 	message, copies := source.sendAmount(5), source.closeCopies()
@@ -117,8 +148,10 @@ func TestClosedCopiesSendNoGoodsOnTwoChannels(t *testing.T) {
 		for index, closed := range source.closeCopies() {
 			closed.setMode(fmt.Sprint(index + 1))
 			closed.env.Position += uint64(100 * index)
-			encoded := wire.AppendEncoded(wire.Encode(closed.attest(uint32(index+1), message, rejected)), &wire.DeliveryOptions{IsForwarded: true})
-			requirePrefix(t, closed.submit(uint32(index+1), closed.buildCall(DeliveryFunction, encoded)), expected)
+			owner := uint32(index + 1)
+			requirePrefix(t, closed.forwardRejection(owner, 1, "name", message), "applied")
+			requirePrefix(t, closed.forwardRejection(owner, 2, "name", message), expected)
+			requirePrefix(t, closed.submit(owner, closed.buildDelivery(owner, message, rejected)), expected)
 		}
 	}
 }

@@ -159,7 +159,11 @@ func (e *execution) executeDelivery(call *wire.Call, result *wire.Result) *wire.
 	reference, record := references[handlerKeyCount], &wire.MessageRecord{}
 	_ = record.UnmarshalVTUnsafe(e.records[reference].GetData()) // Only this file and SendMessage write it.
 	runHandler := func() (*script.Error, *wire.Result) {
-		return e.runHandler(call, d.input, references[:handlerKeyCount], result)
+		failure, refusal := e.runHandler(call, d.input, references[:handlerKeyCount], result)
+		if failure == nil && refusal == nil {
+			refusal = e.checkSentMessages(call, d, references[:handlerKeyCount])
+		}
+		return failure, refusal
 	}
 	var refusal *wire.Result
 	switch {
@@ -171,9 +175,6 @@ func (e *execution) executeDelivery(call *wire.Call, result *wire.Result) *wire.
 		refusal = e.receiveMessage(d, signerBit, reference, record, runHandler)
 	}
 	if refusal != nil {
-		return refusal
-	}
-	if refusal := e.checkSentMessages(call, d, references[:handlerKeyCount]); refusal != nil {
 		return refusal
 	}
 	record.Reset()
@@ -234,7 +235,7 @@ func (e *execution) checkChannelsAreUsable(call *wire.Call) *wire.Result {
 	}
 	for _, departure := range e.Registry.manifest.Departures {
 		for _, end := range installed.program.Channels {
-			if bytes.Equal(end.GetAddress(), departure.Address) && end.HasOutboxKey(declaredKeys) {
+			if !departure.IsRemoval && bytes.Equal(end.GetAddress(), departure.Address) && end.HasOutboxKey(declaredKeys) {
 				return buildRefusal(wire.Reason_REASON_CONTRACT_FAILED, fmt.Sprintf("channel %+q is closed, since its signer %s has left the other end", end.Name, departure.Signer))
 			}
 		}
@@ -244,7 +245,7 @@ func (e *execution) checkChannelsAreUsable(call *wire.Call) *wire.Result {
 	}
 	members := e.listMembers()
 	for _, end := range installed.program.Channels {
-		if removed := listNonmemberSigners(end, members); len(removed) > 0 && end.HasOutboxKey(declaredKeys) {
+		if removed := ListNonmemberSigners(end, members); len(removed) > 0 && end.HasOutboxKey(declaredKeys) {
 			return buildRefusal(wire.Reason_REASON_CONTRACT_FAILED, fmt.Sprintf("channel %+q is closed, since its signer %s was removed from the collection", end.Name, removed[0]))
 		}
 	}
@@ -261,14 +262,6 @@ func (e *execution) listMembers() []*wire.NamedMember {
 func (e *execution) canRepeatDelivery(program *script.Program, handlerKeys [][]byte) bool {
 	return e.isOwnCopy() && len(e.Registry.collection.Committee) > 1 &&
 		!slices.ContainsFunc(program.Channels, func(end *channel.End) bool { return end.HasOutboxKey(handlerKeys) })
-}
-
-func listNonmemberSigners(end *channel.End, members []*wire.NamedMember) []string {
-	var memberBits uint64
-	for _, member := range members {
-		memberBits |= end.GetSignerBit(member.Name)
-	}
-	return end.ListMissingSigners(memberBits)
 }
 
 func buildDeliveryRefusal(cause error) *wire.Result {
@@ -312,7 +305,7 @@ func (e *execution) receiveMessage(d *delivery, signerBit uint64, reference uint
 	}
 	if e.Rules.RefundsAfterDeparture && record.Verdict == undecided && len(e.RemovedMembers) > 0 {
 		lacksAttestation := func(signer string) bool { return record.Signers&d.end.GetSignerBit(signer) == 0 }
-		if slices.ContainsFunc(listNonmemberSigners(d.end, e.listMembers()), lacksAttestation) {
+		if slices.ContainsFunc(ListNonmemberSigners(d.end, e.listMembers()), lacksAttestation) {
 			e.decideMessage(d, reference, record, rejected, "a signer of the channel was removed from the collection")
 		}
 	}
@@ -351,10 +344,11 @@ func (e *execution) settleMessage(d *delivery, signerBit uint64, reference uint1
 	}
 	signers, addedSigners := channel.SelectVerdictSigners(record, d.Verdict), signerBit
 	if d.Verdict == rejected {
-		addedSigners |= e.Registry.findNonattestingSigners(d.end, record)
+		addedSigners |= e.findNonattestingSigners(d.end, record)
 	}
-	// No other member relies on a closed copy, so its owner's word is enough.
-	hasOwnersWord := e.isOwnCopy() && (*signers|addedSigners)&d.end.GetSignerBit(e.Registry.directory.FindCompany(ledger.CompanyID(e.Caller.Company)).Name) != 0
+	// No other member relies on a closed copy, so its owner's word is enough. A forwarded verdict waits
+	// for every signer, so that all copies which import the same files run the handlers in the same order.
+	hasOwnersWord := e.isOwnCopy() && !d.options.IsForwarded && (*signers|addedSigners)&d.end.GetSignerBit(e.Registry.directory.FindCompany(ledger.CompanyID(e.Caller.Company)).Name) != 0
 	if addedSigners&^*signers == 0 && !hasOwnersWord {
 		return nil
 	}
@@ -408,7 +402,7 @@ func (r *callRecords) SendMessage(index int, key script.Key, data []byte) script
 		record = end.BuildFollowUpMessage(key.Name, r.settledNonce, data)
 	}
 	if r.rules.RefundsAfterDeparture {
-		record.SentPosition = r.input.Position
+		record.SentPosition, record.SendingCompany = r.input.Position, r.callingCompany
 	}
 	r.PutRecord(index, wire.Encode(record))
 	return script.SentEvent{Channel: key.Channel, Name: key.Name, ID: hex.EncodeToString(record.Id), Address: hex.EncodeToString(end.GetAddress())}
@@ -428,7 +422,7 @@ func CheckChannels(directory *ledger.Directory, collection *ledger.Collection, m
 		if !end.BelongsTo(channel.Location{ConsortiumID: directory.ConsortiumID, Collection: collection, Contract: name}) {
 			return fmt.Errorf("channel %+q was created for another collection, another contract or other signers", end.Name)
 		}
-		if missing := listNonmemberSigners(end, members); len(missing) > 0 {
+		if missing := ListNonmemberSigners(end, members); len(missing) > 0 {
 			return fmt.Errorf("signer %+q of channel %+q is listed twice, or is not a member of the collection", missing[0], end.Name)
 		}
 	}

@@ -107,9 +107,8 @@ func TestClosedCopySendsNoMessageWhoseDataMayDifferInAnotherSignersCopy(t *testi
 		).Replace(bankSource)+source.FormatDeclaration())
 		message := source.sendAmount(5)
 		source.env.RejectsMessages = true
-		for index, isForwarded := range []bool{false, true} {
-			encoded := wire.AppendEncoded(wire.Encode(source.attest(1, message, rejected)), &wire.DeliveryOptions{IsForwarded: isForwarded})
-			requirePrefix(t, source.submit(1, source.buildCall(DeliveryFunction, encoded)), expected[index])
-		}
+		requirePrefix(t, source.submit(1, source.buildDelivery(1, message, rejected)), expected[0])
+		requirePrefix(t, source.forwardRejection(1, 2, "name", message), "applied")
+		requirePrefix(t, source.forwardRejection(1, 1, "name", message), expected[1])
 	}
 }

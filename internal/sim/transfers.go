@@ -151,6 +151,7 @@ func (c *Channel) submitCall(company ledger.CompanyID, end int, function string,
 		case result.Verdict == wire.Verdict_VERDICT_APPLIED:
 			onApplied()
 		case result.Reason == wire.Reason_REASON_COLLECTION_CLOSED:
+		case strings.Contains(result.Message, "other removed members"): // A further removal has overtaken RelayRemoval.
 		case !strings.Contains(result.Message, "was removed from the collection") && !strings.Contains(result.Message, "has left the other end"):
 			c.world.ReportViolation("%s of company %d in %s was refused: %s %s", function, company, name, result.Reason, result.Message)
 		}
@@ -192,6 +193,8 @@ func (c *Channel) readMessage(signer ledger.CompanyID, end int, key []byte, onAt
 			c.world.ReportViolation("the query of a message in %s has a malformed page", c.Collections[end].Name)
 		} else if attestation != nil {
 			onAttested(record, attestation)
+		} else if record.SentPosition != 0 { // The first query for another company's message may only write its marker.
+			c.readMessage(signer, end, key, onAttested)
 		}
 	})
 }
@@ -228,13 +231,27 @@ func (c *Channel) RelayDeparture(signer ledger.CompanyID, destination int) {
 		}
 		c.submitDelivery(signer, source, contract.DepartureFunction, &wire.MessageDelivery{Attestation: attestation}, func() {
 			c.world.Counters["transfer/departure"]++
-			for _, lot := range c.Lots {
-				if lot.Source == source {
-					c.requestRefund(signer, lot)
-				}
-			}
+			c.requestRefunds(signer, source)
 		})
 	})
+}
+
+// RelayRemoval has member record that the end with the index source has removed the signers among removedMembers, and ask for all refunds.
+func (c *Channel) RelayRemoval(member ledger.CompanyID, source int, removedMembers []uint32) {
+	options := &wire.DeliveryOptions{Removal: &wire.SignerRemoval{Companies: removedMembers, ShardCount: uint32(c.world.Parameters.ShardCount)}}
+	argument := wire.AppendEncoded(wire.Encode(&wire.MessageDelivery{Address: c.ends[source].GetAddress()}), options)
+	c.submitCall(member, source, contract.DepartureFunction, fmt.Appendf(nil, "%q", base64.StdEncoding.EncodeToString(argument)), func() {
+		c.world.Counters["transfer/removal"]++
+		c.requestRefunds(member, source)
+	})
+}
+
+func (c *Channel) requestRefunds(company ledger.CompanyID, source int) {
+	for _, lot := range c.Lots {
+		if lot.Source == source {
+			c.requestRefund(company, lot)
+		}
+	}
 }
 
 // requestRefund reads the lot's message with a scan, since the source answers no get of a departed signer.

@@ -168,6 +168,8 @@ type MessageRecord struct {
 	RejectionSigners uint64 `protobuf:"varint,7,opt,name=rejection_signers,json=rejectionSigners,proto3" json:"rejection_signers,omitempty"`
 	// Only at the source, for a message that was sent in format 4 or later: the position of the sending transaction.
 	SentPosition uint64 `protobuf:"varint,8,opt,name=sent_position,json=sentPosition,proto3" json:"sent_position,omitempty"`
+	// With sent_position: the company of the sending transaction's client.
+	SendingCompany uint32 `protobuf:"varint,10,opt,name=sending_company,json=sendingCompany,proto3" json:"sending_company,omitempty"`
 	// Only in the destination's record of a follow-up's nonce: the log time of its first attestation.
 	FirstAttestedLogTimeNs int64 `protobuf:"varint,9,opt,name=first_attested_log_time_ns,json=firstAttestedLogTimeNs,proto3" json:"first_attested_log_time_ns,omitempty"`
 	unknownFields          protoimpl.UnknownFields
@@ -256,6 +258,13 @@ func (x *MessageRecord) GetRejectionSigners() uint64 {
 func (x *MessageRecord) GetSentPosition() uint64 {
 	if x != nil {
 		return x.SentPosition
+	}
+	return 0
+}
+
+func (x *MessageRecord) GetSendingCompany() uint32 {
+	if x != nil {
+		return x.SendingCompany
 	}
 	return 0
 }
@@ -363,6 +372,8 @@ type DeliveryOptions struct {
 	IsForwarded bool `protobuf:"varint,14,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
 	// The message is a follow-up from a closed source, and the call also declares the record of its nonce.
 	DeclaresNonce bool `protobuf:"varint,13,opt,name=declares_nonce,json=declaresNonce,proto3" json:"declares_nonce,omitempty"`
+	// Only in a departure, which then has no attestation, and is that of the signers that the called collection has removed.
+	Removal       *SignerRemoval `protobuf:"bytes,12,opt,name=removal,proto3" json:"removal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -418,6 +429,67 @@ func (x *DeliveryOptions) GetDeclaresNonce() bool {
 	return false
 }
 
+func (x *DeliveryOptions) GetRemoval() *SignerRemoval {
+	if x != nil {
+		return x.Removal
+	}
+	return nil
+}
+
+// SignerRemoval has what the keys of such a departure depend on.
+type SignerRemoval struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All removed members, ascending.
+	Companies     []uint32 `protobuf:"varint,1,rep,packed,name=companies,proto3" json:"companies,omitempty"`
+	ShardCount    uint32   `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignerRemoval) Reset() {
+	*x = SignerRemoval{}
+	mi := &file_cordon_v1_channel_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignerRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignerRemoval) ProtoMessage() {}
+
+func (x *SignerRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_channel_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignerRemoval.ProtoReflect.Descriptor instead.
+func (*SignerRemoval) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_channel_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SignerRemoval) GetCompanies() []uint32 {
+	if x != nil {
+		return x.Companies
+	}
+	return nil
+}
+
+func (x *SignerRemoval) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
 // MessageAttestation shows that a cluster of the submitting client's company has released a message or a verdict.
 type MessageAttestation struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -438,7 +510,7 @@ type MessageAttestation struct {
 
 func (x *MessageAttestation) Reset() {
 	*x = MessageAttestation{}
-	mi := &file_cordon_v1_channel_proto_msgTypes[4]
+	mi := &file_cordon_v1_channel_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +522,7 @@ func (x *MessageAttestation) String() string {
 func (*MessageAttestation) ProtoMessage() {}
 
 func (x *MessageAttestation) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_channel_proto_msgTypes[4]
+	mi := &file_cordon_v1_channel_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +535,7 @@ func (x *MessageAttestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageAttestation.ProtoReflect.Descriptor instead.
 func (*MessageAttestation) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_channel_proto_rawDescGZIP(), []int{4}
+	return file_cordon_v1_channel_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MessageAttestation) GetCompany() uint32 {
@@ -526,7 +598,7 @@ const file_cordon_v1_channel_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\fR\aaddress\x12!\n" +
 	"\fpeer_address\x18\x03 \x01(\fR\vpeerAddress\x12.\n" +
 	"\x13release_key_digests\x18\x04 \x03(\fR\x11releaseKeyDigests\x12!\n" +
-	"\fpeer_locator\x18\x05 \x01(\fR\vpeerLocator\"\xd1\x02\n" +
+	"\fpeer_locator\x18\x05 \x01(\fR\vpeerLocator\"\xfa\x02\n" +
 	"\rMessageRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
@@ -535,7 +607,9 @@ const file_cordon_v1_channel_proto_rawDesc = "" +
 	"\x10rejection_reason\x18\x05 \x01(\tR\x0frejectionReason\x12\x18\n" +
 	"\asigners\x18\x06 \x01(\x04R\asigners\x12+\n" +
 	"\x11rejection_signers\x18\a \x01(\x04R\x10rejectionSigners\x12#\n" +
-	"\rsent_position\x18\b \x01(\x04R\fsentPosition\x12:\n" +
+	"\rsent_position\x18\b \x01(\x04R\fsentPosition\x12'\n" +
+	"\x0fsending_company\x18\n" +
+	" \x01(\rR\x0esendingCompany\x12:\n" +
 	"\x1afirst_attested_log_time_ns\x18\t \x01(\x03R\x16firstAttestedLogTimeNs\"\xdf\x01\n" +
 	"\x0fMessageDelivery\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x14\n" +
@@ -543,11 +617,16 @@ const file_cordon_v1_channel_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x123\n" +
 	"\averdict\x18\x05 \x01(\x0e2\x19.cordon.v1.MessageVerdictR\averdict\x12?\n" +
-	"\vattestation\x18\x06 \x01(\v2\x1d.cordon.v1.MessageAttestationR\vattestation\"\x89\x01\n" +
+	"\vattestation\x18\x06 \x01(\v2\x1d.cordon.v1.MessageAttestationR\vattestation\"\xbd\x01\n" +
 	"\x0fDeliveryOptions\x12,\n" +
 	"\x12omits_handler_keys\x18\x0f \x01(\bR\x10omitsHandlerKeys\x12!\n" +
 	"\fis_forwarded\x18\x0e \x01(\bR\visForwarded\x12%\n" +
-	"\x0edeclares_nonce\x18\r \x01(\bR\rdeclaresNonce\"\xf8\x01\n" +
+	"\x0edeclares_nonce\x18\r \x01(\bR\rdeclaresNonce\x122\n" +
+	"\aremoval\x18\f \x01(\v2\x18.cordon.v1.SignerRemovalR\aremoval\"N\n" +
+	"\rSignerRemoval\x12\x1c\n" +
+	"\tcompanies\x18\x01 \x03(\rR\tcompanies\x12\x1f\n" +
+	"\vshard_count\x18\x02 \x01(\rR\n" +
+	"shardCount\"\xf8\x01\n" +
 	"\x12MessageAttestation\x12\x18\n" +
 	"\acompany\x18\a \x01(\rR\acompany\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
@@ -574,24 +653,26 @@ func file_cordon_v1_channel_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_channel_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_channel_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_cordon_v1_channel_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_cordon_v1_channel_proto_goTypes = []any{
 	(MessageVerdict)(0),        // 0: cordon.v1.MessageVerdict
 	(*ChannelKey)(nil),         // 1: cordon.v1.ChannelKey
 	(*MessageRecord)(nil),      // 2: cordon.v1.MessageRecord
 	(*MessageDelivery)(nil),    // 3: cordon.v1.MessageDelivery
 	(*DeliveryOptions)(nil),    // 4: cordon.v1.DeliveryOptions
-	(*MessageAttestation)(nil), // 5: cordon.v1.MessageAttestation
+	(*SignerRemoval)(nil),      // 5: cordon.v1.SignerRemoval
+	(*MessageAttestation)(nil), // 6: cordon.v1.MessageAttestation
 }
 var file_cordon_v1_channel_proto_depIdxs = []int32{
 	0, // 0: cordon.v1.MessageRecord.verdict:type_name -> cordon.v1.MessageVerdict
 	0, // 1: cordon.v1.MessageDelivery.verdict:type_name -> cordon.v1.MessageVerdict
-	5, // 2: cordon.v1.MessageDelivery.attestation:type_name -> cordon.v1.MessageAttestation
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 2: cordon.v1.MessageDelivery.attestation:type_name -> cordon.v1.MessageAttestation
+	5, // 3: cordon.v1.DeliveryOptions.removal:type_name -> cordon.v1.SignerRemoval
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_channel_proto_init() }
@@ -605,7 +686,7 @@ func file_cordon_v1_channel_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_channel_proto_rawDesc), len(file_cordon_v1_channel_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

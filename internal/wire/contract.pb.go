@@ -339,7 +339,8 @@ func (x *ContractManifest) GetDepartures() []*SignerDeparture {
 	return nil
 }
 
-// SignerDeparture records that a minority has closed a signer's copy of the collection at the other end of a channel.
+// SignerDeparture records that a minority has closed a signer's copy of the collection at the other end of a channel,
+// or that this collection has removed the signer.
 type SignerDeparture struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That of the end in this collection.
@@ -347,8 +348,10 @@ type SignerDeparture struct {
 	Signer  string `protobuf:"bytes,2,opt,name=signer,proto3" json:"signer,omitempty"`
 	// The signer has attested no message that this end has sent after this position.
 	LastAttestedPosition uint64 `protobuf:"varint,3,opt,name=last_attested_position,json=lastAttestedPosition,proto3" json:"last_attested_position,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// This collection has removed the signer. It may also have attested each message that a removed member has sent.
+	IsRemoval     bool `protobuf:"varint,4,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SignerDeparture) Reset() {
@@ -400,6 +403,13 @@ func (x *SignerDeparture) GetLastAttestedPosition() uint64 {
 		return x.LastAttestedPosition
 	}
 	return 0
+}
+
+func (x *SignerDeparture) GetIsRemoval() bool {
+	if x != nil {
+		return x.IsRemoval
+	}
+	return false
 }
 
 // ApprovalBase is the base position of a company's last approval of a contract since its last installation.
@@ -859,11 +869,13 @@ const file_cordon_v1_contract_proto_rawDesc = "" +
 	"\x0eapproval_bases\x18\x02 \x03(\v2\x17.cordon.v1.ApprovalBaseR\rapprovalBases\x12:\n" +
 	"\n" +
 	"departures\x18\x03 \x03(\v2\x1a.cordon.v1.SignerDepartureR\n" +
-	"departures\"y\n" +
+	"departures\"\x98\x01\n" +
 	"\x0fSignerDeparture\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x16\n" +
 	"\x06signer\x18\x02 \x01(\tR\x06signer\x124\n" +
-	"\x16last_attested_position\x18\x03 \x01(\x04R\x14lastAttestedPosition\"`\n" +
+	"\x16last_attested_position\x18\x03 \x01(\x04R\x14lastAttestedPosition\x12\x1d\n" +
+	"\n" +
+	"is_removal\x18\x04 \x01(\bR\tisRemoval\"`\n" +
 	"\fApprovalBase\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12\x1a\n" +
 	"\bcontract\x18\x02 \x01(\tR\bcontract\x12\x1a\n" +

@@ -191,7 +191,7 @@ func (r *Run) executeBody(s *sectionRun, t *plan.Transaction, maxSteps int) (eff
 	}
 	switch {
 	case t.Body.AsksForAttestations():
-		effect.Result = r.admitAttestations(s, t)
+		effect.Result, err = r.admitAttestations(s, t)
 	case t.Body.Query != nil:
 		effect.Result = &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED} // The page is computed when the block is signed.
 	case t.Body.Revocation != nil:

@@ -38,6 +38,8 @@ type Transaction struct {
 	StagedParts []StagedPart
 	// RefundDeparture is set by the execution of a query that asks for the attestation of a refund.
 	RefundDeparture *wire.SignerDeparture
+	// MarkerPosition is set by the execution of a query whose attestations need earlier markers. It is the lowest of those, or zero.
+	MarkerPosition *uint64
 	// Rejection is the reason why the transaction is not admitted, if any.
 	Rejection wire.Reason
 	// RepeatSlot is the outcome record or the read marker that the transaction reads and writes.

@@ -28,8 +28,27 @@ while their log has the departure. That departure left the signer before this cl
 Two alternating runs of `BenchmarkTransfer` each, on four cores of a machine with a load average over 160, could not resolve the cost. A small transfer through the SDK took 229 and 280 ms before, and 234 and 527 ms after.
 One client settled 295 and 285 a second before, and 285 and 235 after. One relay settled 121 and 110, and then 101 and 106.
 
-**What no design settles.** A message that the signer has attested, and whose verdict it never saw: only the destination's remaining members know whether it arrived, and the source trusts none of them.
-The markers are per channel, so a message that was open during the signer's last query counts as attested too. If the signer has left the source without a departure from the destination, its closure can commit a query that the other members drop,
-so their markers prove nothing. Those messages need the guide's manual procedure, as do all in format 3.
+## The signer has left the source
 
-**Tests.** `TestSourceRefusesGoodsOnAChannelThatItsSignerHasLeft`, `TestSourceRefundsOnlyUnattestedMessagesAfterDeparture`, `TestRefundNeedsDepartureOrRejectionOfEverySigner`, `TestMessageThatMayBeAttestedIsNotRefunded`.
+The first fix left all of those messages open: the signer's closure can commit a query that the other members drop, so their markers proved nothing.
+They do keep that block's parent. In a source of three or more members, a cluster now attests a message only if the parent's state has a later marker. Its first query therefore only writes the marker, and clients since v0.3.0 ask again.
+Any member can then record the removed signer's departure, from the markers of all removed members, and the refund follows as above.
+
+A message that the signer's own client has sent is attested at once, and is never refunded in this way. A shipment with its delivery therefore costs what it did.
+Only a relay's delivery of another member's message takes one more query, which was not measured.
+
+## What stays open
+
+**No design settles a message that the signer has attested, and whose verdict it never brought back.** Take two runs in which the signer submits the delivery, and is then cut off and removed.
+In the first, the destination's other members commit the delivery. In the second, they drop it. They send a removed company nothing, and the source's other members have no connection to them and none of their keys.
+Every node of the source and of the signer therefore has the same input in both runs. A refund doubles the goods in the first, and completing the transfer loses them in the second.
+If the signer has left the source instead, the source's members get the same input whether it delivers the message or not, since only it reaches the destination.
+In both cases the missing fact must pass between companies that share no collection, which is the guide's manual procedure.
+
+**A finer design would settle some more.** The markers are per channel, so a message that was open during the signer's last query counts as attested too.
+A bit in each message's record would be exact, but a query would then have to read and write that record like a transaction. It is not built.
+With several signers, a message also stays open if the source has removed one that the destination still waits for. The others may have attested it, and the removed one may be dishonest, so only the destination could decide it.
+All messages stay open in format 3.
+
+**Tests.** `TestSourceRefusesGoodsOnAChannelThatItsSignerHasLeft`, `TestSourceRefundsOnlyUnattestedMessagesAfterDeparture`, `TestRefundNeedsDepartureOrRejectionOfEverySigner`, `TestMessageThatMayBeAttestedIsNotRefunded`,
+`TestSourceRefundsWhatItsRemovedSignerCannotHaveAttested`, `TestRunningRelayRefundsSkippedMessageAfterRemoval`, `TestRemovalCountsAsRejectionOnlyOfTheRemovedSigner`.
