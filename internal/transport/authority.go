@@ -46,6 +46,8 @@ type Authority struct {
 	Revision uint64
 	// RevisionTag, unless empty, tells those from the certificates that another copy of the company directory issues in that revision.
 	RevisionTag []byte
+	// Suspension, unless nil, is the one from which the client certificates that it issues are exempt.
+	Suspension *wire.ClientSuspension
 
 	parsed *x509.Certificate
 	key    ed25519.PrivateKey
@@ -128,6 +130,9 @@ func (a *Authority) IssueClient(
 	template := newLeafTemplate(formatIdentity(ledger.NewClientID(company, 0)), name)
 	if len(scope) > 0 {
 		template.Subject.OrganizationalUnit = []string{formatClientScope(scope)}
+	}
+	if a.Suspension != nil && !a.Suspension.IsLifted {
+		template.Subject.SerialNumber = formatExemption(a.Suspension)
 	}
 	identity, err := certifyKey(random, template, a.deriveClientKey(signingKey), &issuer, now)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -65,8 +66,14 @@ func (n *Network) isRejectedClient(certificate *x509.Certificate) bool {
 	return n.revokedClients.containsCertificate(certificate) || isSuspended(n.clientSuspension, certificate)
 }
 
+// formatExemption returns the subject's serial number in a certificate that is issued during suspension.
+func formatExemption(suspension *wire.ClientSuspension) string {
+	return strconv.FormatInt(suspension.LastIssueSeconds, 10)
+}
+
+// isSuspended compares no times, since the clock of a restore can be behind that of an earlier certificate.
 func isSuspended(suspension *wire.ClientSuspension, certificate *x509.Certificate) bool {
-	return suspension != nil && !suspension.IsLifted && certificate.NotBefore.Add(certificateBackdating).Unix() <= suspension.LastIssueSeconds
+	return suspension != nil && !suspension.IsLifted && certificate.Subject.SerialNumber != formatExemption(suspension)
 }
 
 // MergeSuspensions returns the suspension that is in force after update, or nil. An update without one lifts nothing,

@@ -16,7 +16,10 @@ func TestSuspensionRejectsEarlierCertificatesUntilItIsLifted(t *testing.T) {
 	issueCertificate := func(issuedAt time.Time) *x509.Certificate {
 		return require.Value(x509.ParseCertificate(require.Value(authority.IssueClient(rand.Reader, 1, "client", make([]byte, 32), issuedAt)).Certificate))
 	}
-	earlier, later, n := issueCertificate(restoredAt), issueCertificate(restoredAt.Add(time.Second)), &Network{}
+	// The clock of the restore is an hour behind.
+	earlier := issueCertificate(restoredAt.Add(time.Hour))
+	authority.Suspension = &wire.ClientSuspension{LastIssueSeconds: restoredAt.Unix()}
+	later, n := issueCertificate(restoredAt), &Network{}
 	for index, step := range []struct {
 		update     *wire.ClientSuspension
 		isRejected bool

@@ -2874,7 +2874,7 @@ func (x *ClientProfile) GetNeedsUpgradedClient() bool {
 // the revocations and purges that it may have lost.
 type ClientSuspension struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The Unix time of the restore. It covers the certificates that were issued through that second.
+	// The Unix time of the restore, which orders the suspensions. Only a certificate that names this value is exempt.
 	LastIssueSeconds int64 `protobuf:"varint,1,opt,name=last_issue_seconds,json=lastIssueSeconds,proto3" json:"last_issue_seconds,omitempty"`
 	// Ends this suspension and every earlier one.
 	IsLifted      bool `protobuf:"varint,2,opt,name=is_lifted,json=isLifted,proto3" json:"is_lifted,omitempty"`

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/config"
@@ -166,11 +165,5 @@ func TestRepeatedRestoreListsThePurgeThatStoppedTheExecutors(t *testing.T) {
 	}
 	second.restoreNodes()
 	expectFailure(t, "unauthorized", "get", "maker", "patient", "--profile", c.GetClientProfilePath("maker", 0))
-	harness.WaitUntil(t, func() error {
-		if !time.Now().After(time.Unix(require.Value(config.ReadNodeConfig(orderer.GetConfigPath())).ClientSuspension.GetLastIssueSeconds()+1, 0)) {
-			return errors.New("the suspension covers a profile of this second")
-		}
-		return nil
-	})
 	applyTransaction(t, c.openClient("maker", "restored", "--role purger"), "maker", "", client.RequireEquals("other", []byte("kept")), client.Purge("patient"))
 }

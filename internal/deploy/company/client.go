@@ -78,6 +78,7 @@ func (d *Directory) joinAsIssuer() (*provision.Member, error) {
 		// v0.1.0 could still issue another profile of the name, whose key this one would not list.
 		return nil, errors.New("the company directory is still that of v0.1.0; run \"cordon collection upgrade\" first")
 	}
+	member.TLSAuthority.Suspension = d.state.ClientSuspension
 	return member, nil
 }
 
