@@ -46,7 +46,7 @@ func describeRetention(retention company.Retention, revision uint32) string {
 	if retention.Log != nil {
 		text += " The longest --log of all members applies, and a restore needs backups that are younger."
 	}
-	if versions := retention.Versions; versions != nil {
+	if versions := retention.Versions; versions != nil && revision > 0 {
 		text += fmt.Sprintf(" Every member must approve the same --versions and --purgers with --revision %d.", revision)
 		if *versions > 0 && *versions < ledger.OutcomeRetention {
 			text += " A retry that comes later than --versions does not execute again, but gets no receipt."

@@ -71,8 +71,12 @@ func (a *Addition) isApplicable(parent *Header) bool {
 		parent.findSeatIndex(a.GetCompany()) < 0 && slices.Equal(a.Approvers, parent.ListMembers())
 }
 
-// IsWithdrawn reports whether change, which may be nil, adds a member whose removal the directory's company has approved since.
+// IsWithdrawn reports whether change, which may be nil, adds a member whose removal the directory's company has approved since,
+// or sets a version retention that this company has replaced with a later revision.
 func (c *Collection) IsWithdrawn(change *Change) bool {
+	if retention := change.GetVersionRetention(); retention != nil {
+		return retention.Revision < c.FindApprovedRetention().GetRevision()
+	}
 	addition := change.GetAddition()
 	return addition != nil && slices.ContainsFunc(c.ListMembershipChanges(), func(removal *MembershipChange) bool {
 		return !removal.Closes && removal.keyEpoch > change.KeyEpoch && !removal.HasApprover(addition.GetCompany())

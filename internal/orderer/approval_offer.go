@@ -34,13 +34,16 @@ func newApprovalOffer(log *collectionLog) *approvalOffer {
 
 func (o *approvalOffer) listPending() (pending []*ledger.Approval) {
 	var lastKeyEpoch uint32
+	offeredCount := 0
 	for _, approval := range o.log.collection.Approvals {
 		lastKeyEpoch = max(lastKeyEpoch, approval.KeyEpoch)
 	}
 	for _, approval := range o.log.collection.Approvals {
 		isAbandoned := approval.KeyEpoch != 0 && lastKeyEpoch-approval.KeyEpoch >= maxOfferedRotations
-		if len(pending) < maxOfferedApprovals && !isAbandoned && o.log.isChangePending(approval.Change) && o.isOfferable(approval.Change) {
-			pending = append(pending, approval)
+		if offeredCount < maxOfferedApprovals && !isAbandoned && o.log.isChangePending(approval.Change) && o.isOfferable(approval.Change) {
+			if pending = append(pending, approval); !o.log.collection.IsWithdrawn(approval.Change) {
+				offeredCount++
+			}
 		}
 	}
 	return pending
@@ -58,7 +61,7 @@ func (o *approvalOffer) isOfferable(change *ledger.Change) bool {
 // no seat, so a seat is ready only if 2f+1 of its orderers can vote. Fewer could never order a recovery batch.
 // The offer omits formats that a peer of version does not know, and changes of membership in which receiver has no part.
 // It is sent even if that leaves it empty: a link has no negotiated version until a message has made it connect,
-// and a voter keeps the offer of a withdrawn addition until it gets another.
+// and a voter keeps the offer of a withdrawn change until it gets another.
 func (o *approvalOffer) buildMessage(receiver ledger.NodeID, version wire.ProtocolVersion) *wire.Message {
 	pending := o.listPending()
 	if len(pending) == 0 {
@@ -125,7 +128,7 @@ func (o *approvalOffer) sendToVoter(peer ledger.NodeID) {
 	}
 }
 
-// countAwaitedChanges excludes a format change, without which the collection works fully, and a withdrawn addition.
+// countAwaitedChanges excludes a format change, without which the collection works fully, and a withdrawn one.
 func (o *approvalOffer) countAwaitedChanges() int {
 	return len(slices.DeleteFunc(o.listPending(), func(approval *ledger.Approval) bool {
 		return approval.IsFormatChange() || o.log.collection.IsWithdrawn(approval.Change)

@@ -1,0 +1,17 @@
+# A retention that its company had replaced still committed
+
+**Found by** a model-run test of retentions, on the real programs.
+
+**Symptom.** One member approved a short retention with a purger, and replaced it with `forever` before any update. Its partner then approved the first setting. That committed, deleted the member's history, and let the partner purge.
+
+**Cause.** A company directory keeps every approval, and the orderers offered each revision above the log's.
+
+**Fix.** A later revision withdraws the earlier ones, as a removal withdraws an addition. The company's orderers neither offer them nor vote for them. That also covers the directories of v0.3.0.
+
+**Rejected.** Deleting the earlier approval from the directory. Nodes refuse an update that lacks an approval of theirs, as one from an old copy.
+
+**Limit.** The signature stays valid. With four or more members, a quorum can omit the company, so a faulty leader that gets the signature from one of its orderers can still commit the change.
+
+**Cost.** None.
+
+**Test.** `TestReplacedRetentionDoesNotCommit`.
