@@ -11,7 +11,13 @@ const maxPartialBatchCount = 2
 // batcher combines concurrent requests with the same key. A lone request does not wait. The zero value is empty.
 type batcher[Key comparable, Request, Response any] struct {
 	mutex  sync.Mutex
-	queues map[Key]*batchQueue[Request, Response]
+	queues map[queueKey[Key]]*batchQueue[Request, Response]
+}
+
+// queueKey keeps the requests of a context from WithStaleReads apart from the others.
+type queueKey[Key comparable] struct {
+	key              Key
+	allowsStaleReads bool
 }
 
 type batchQueue[Request, Response any] struct {
@@ -39,16 +45,20 @@ func (b *batcher[Key, Request, Response]) do(
 ) (response Response, err error) {
 	b.mutex.Lock()
 	if b.queues == nil {
-		b.queues = map[Key]*batchQueue[Request, Response]{}
+		b.queues = map[queueKey[Key]]*batchQueue[Request, Response]{}
 	}
-	queue := b.queues[key]
+	fullKey := queueKey[Key]{key, allowsStaleReads(ctx)}
+	queue := b.queues[fullKey]
 	if queue == nil {
 		queue = &batchQueue[Request, Response]{}
-		b.queues[key] = queue
+		b.queues[fullKey] = queue
 	}
 	if queue.next == nil || queue.next.waiterCount == 0 {
 		queue.next = &batch[Request, Response]{run: run, done: make(chan struct{})}
 		queue.next.ctx, queue.next.cancel = context.WithCancel(context.Background())
+		if fullKey.allowsStaleReads {
+			queue.next.ctx = WithStaleReads(queue.next.ctx)
+		}
 	}
 	joined, index := queue.next, len(queue.next.requests)
 	joined.requests, joined.waiterCount = append(joined.requests, request), joined.waiterCount+1

@@ -22,6 +22,7 @@
 //
 // The client retries until the context ends. A submission expires one minute after it is signed, so the
 // machine's clock must not be further behind the orderers' than that. A later retry is signed again.
+// A submission that reads a dependency and writes nothing expires after five minutes.
 //
 // A process sends a collection's submissions to one orderer of each shard, and spreads them only under
 // heavy load. It moves to the next orderer if a connection breaks, or if the orderer is silent, answers

@@ -3,6 +3,8 @@ package client
 import (
 	"slices"
 	"time"
+
+	"pinegate.example/cordon/internal/ledger"
 )
 
 // A retry must expire before the outcome of the first attempt does, or an orderer that holds a copy could have it executed
@@ -46,9 +48,17 @@ func (t *route) observeClocks(reports []keyReport) {
 	}
 }
 
+// chooseLifetime lets dependency reads outlast the lag of their shard, if a late execution has no effect.
+func (r *request) chooseLifetime() time.Duration {
+	if r.dependencyIDs == "" || slices.ContainsFunc(r.calls, func(pending *call) bool { return !pending.transaction.IsReadOnly() }) {
+		return submissionLifetime
+	}
+	return ledger.MaxReadWait
+}
+
 // chooseExpiry returns the expiry of a submission that is signed at now.
-func (t *route) chooseExpiry(now time.Time) time.Time {
-	expiry := now.Add(submissionLifetime)
+func (t *route) chooseExpiry(now time.Time, lifetime time.Duration) time.Time {
+	expiry := now.Add(lifetime)
 	if clock := t.ordererClock.Load(); clock != nil {
 		if latest := clock.estimateTime(now).Add(maxExpiryLead); latest.Before(expiry) {
 			return latest

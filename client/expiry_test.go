@@ -54,7 +54,7 @@ func TestFaultyOrdererDoesNotMoveExpiry(t *testing.T) {
 			reports[index] = keyReport{askedAt: now, clock: clockReading{now.Add(offset).UnixNano(), now}}
 		}
 		current.observeClocks(reports)
-		if lifetime := current.chooseExpiry(now).Sub(now); lifetime != test.expected {
+		if lifetime := current.chooseExpiry(now, submissionLifetime).Sub(now); lifetime != test.expected {
 			t.Errorf("with the clock offsets %v, the lifetime is %v, expected %v", test.ordererOffsets, lifetime, test.expected)
 		}
 	}
@@ -94,7 +94,7 @@ func TestClockReadingEndsOnceTooFewOrderersReportTheirTime(t *testing.T) {
 		{[]keyReport{slow, silent, withoutTime, withoutTime}, submissionLifetime},
 	} {
 		current.observeClocks(test.reports)
-		if lifetime := current.chooseExpiry(now).Sub(now); lifetime != test.expected {
+		if lifetime := current.chooseExpiry(now, submissionLifetime).Sub(now); lifetime != test.expected {
 			t.Errorf("after the reports %v, the lifetime is %v, expected %v", test.reports, lifetime, test.expected)
 		}
 	}

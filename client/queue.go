@@ -48,6 +48,8 @@ type batchKey struct {
 	isKeyClaimed bool
 	// checkedShards is submission.Draft.CheckedShards. Only a retry has any.
 	checkedShards uint64
+	// allowsStaleReads is submission.Draft.AllowsStaleReads. Only calls with a dependency have it.
+	allowsStaleReads bool
 	// extraSteps is submission.Draft.ExtraSteps.
 	extraSteps int
 	// A submission has one credential, and orderers reject all of it for one minimum position.
@@ -62,9 +64,10 @@ func (c *call) buildBatchKey(isCrossShard bool) batchKey {
 	}
 	return batchKey{
 		owner: c.owner, isCrossShard: isCrossShard, dependencyIDs: string(dependencyIDs), firstCredentialIndex: c.firstCredentialIndex,
-		credentialIndex: c.owner.identity.FindCredential(c.target.Collection, c.transaction, time.Now()),
-		isFollowUp:      c.isFollowUp,
-		isKeyClaimed:    !c.keyClaimedAt.IsZero() || c.transaction.Claim != nil,
+		credentialIndex:  c.owner.identity.FindCredential(c.target.Collection, c.transaction, time.Now()),
+		isFollowUp:       c.isFollowUp,
+		allowsStaleReads: len(c.dependencies) > 0 && allowsStaleReads(c.ctx),
+		isKeyClaimed:     !c.keyClaimedAt.IsZero() || c.transaction.Claim != nil,
 	}
 }
 

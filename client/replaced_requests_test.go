@@ -2,10 +2,14 @@ package client
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/submission/submissiontest"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // The client signs a request again after maxResendAge, and so before any answer arrives.
@@ -31,4 +35,27 @@ func TestAnswerToReplacedSubmissionCompletesTransaction(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOnlyDependencyReadWithoutWriteOutlivesOneMinute(t *testing.T) {
+	runSimulated(t, func(t *testing.T, c *simulatedCluster) {
+		var expiry atomic.Int64
+		c.SetBehavior(func(orderer *submissiontest.Orderer, received *ledger.Submission) *wire.Message {
+			expiry.Store(received.Envelope.Expiry)
+			return submissiontest.AnswerCorrectly(orderer, received)
+		})
+		for _, test := range []struct {
+			operations []Operation
+			expected   time.Duration
+		}{
+			{[]Operation{GetFrom("all", "price")}, ledger.MaxReadWait},
+			{[]Operation{GetFrom("all", "price"), Put("price", nil)}, submissionLifetime},
+			{[]Operation{Get("price")}, submissionLifetime},
+		} {
+			require.Value(c.client.Submit(t.Context(), Transaction{Collection: "maker", Operations: test.operations}))
+			if lifetime := time.Until(time.Unix(expiry.Load(), 0)); lifetime > test.expected || lifetime < test.expected-2*time.Second {
+				t.Errorf("a submission of %d operations expires in %v, expected %v", len(test.operations), lifetime, test.expected)
+			}
+		}
+	})
 }

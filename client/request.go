@@ -132,14 +132,14 @@ func (r *request) buildDraft(now time.Time) submission.Draft {
 		ExtraSteps:   r.extraSteps,
 		IsKeyClaimed: r.isKeyClaimed,
 		Now:          now,
-		Expiry:       r.route.chooseExpiry(now),
+		Expiry:       r.route.chooseExpiry(now, r.chooseLifetime()),
 		Format:       r.format,
 		ClockEra:     r.route.target.clockEra.getLatest(),
 		Minimums:     r.listMinimums(),
 		Transactions: make([]*contract.Transaction, len(r.calls)),
 		ResultBytes:  make([]int, len(r.calls)),
 	}
-	draft.FirstCredentialIndex, draft.CheckedShards = r.firstCredentialIndex, r.checkedShards
+	draft.FirstCredentialIndex, draft.CheckedShards, draft.AllowsStaleReads = r.firstCredentialIndex, r.checkedShards, r.allowsStaleReads
 	for index, pending := range r.calls {
 		draft.Transactions[index], draft.ResultBytes[index] = pending.getEncoding(), pending.reservedBytes
 	}

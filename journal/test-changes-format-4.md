@@ -123,3 +123,12 @@ Their files are now outside the image. No check or fault of a node has changed.
 `TestRandomMembershipSequences` let a removed company close one collection of a cycle and keep the other, which the command [now refuses](bugs/membership-source/closure-waits-for-cycle.md). It now closes all or none of a cycle.
 Its seeds from 33 on also submit departures, and every fifth of those deletes blocks. `TestClosedCopyKeepsItsHoldForTheJoinWindow` required that a hold end after 30 days, [which lost data](bugs/membership-source/closure-ends-hold-of-late-member.md).
 Its replacement requires that the hold outlast 60 days, and that the company's approval lead to the erasure.
+
+## Stalled reads and repeated offers
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestIsolatedMemberReadsNoStalePosition` | No longer runs in format 3, for which `TestIsolatedMemberReadsItsOwnPositionInFormat3` asserts the opposite | The wait [broke a promise of v0.3.0](bugs/stalled-reads/isolation-blocks-override.md) |
+| `TestVotersOfIsolatedMemberAcceptNoStaleRead` | Its faulty leader ignores `deferral_height` instead of `required_height` | The bound has moved to that field. The test still requires the proposal |
+| `TestKnownBugLongLagStarvesReads` | Another shard also reads, and the test asserts that its reads and the writes do not wait. It waits for the lag and 30 s, instead of three lags and 30 s. At a lag of 60 s, the dependency gets a write every 400 ms instead of 100 | A lone read of format 4 no longer starves. With more writes, the follower's window made the lag grow |
+| `TestRepeatedMessagesDoNotProlongOrdererOverload` | Requires all receipts within the same 6 s, instead of as many as under the load | It was an expected failure, and is fixed |

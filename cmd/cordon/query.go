@@ -30,14 +30,15 @@ func configureQueryCommand(command *cobra.Command, minArgumentCount int, printAn
 			return fmt.Errorf("%w\nusage: %s", err, command.UseLine())
 		}
 		return clientcli.RunQuery(command.OutOrStdout(), command.ErrOrStderr(), *options, arguments[0], func(query *clientcli.QueryCommand) error {
-			return printAnswer(query, command.Context(), append(arguments, "")[1])
+			return printAnswer(query, options.BuildContext(command.Context()), append(arguments, "")[1])
 		})
 	}
 	return options
 }
 
-func addViaFlag(command *cobra.Command, target *string) {
-	command.Flags().StringVar(target, "via", "", "run in `collection`, which depends on COLLECTION, so that partners do not see the query")
+func addViaFlag(command *cobra.Command, options *clientcli.QueryOptions) {
+	command.Flags().StringVar(&options.Via, "via", "", "run in `collection`, which depends on COLLECTION, so that partners do not see the query")
+	addAllowStaleFlag(command, &options.Options)
 }
 
 func addAtFlag(command *cobra.Command, target *string) {
@@ -45,7 +46,7 @@ func addAtFlag(command *cobra.Command, target *string) {
 }
 
 func addListingFlags(command *cobra.Command, options *clientcli.QueryOptions) {
-	addViaFlag(command, &options.Via)
+	addViaFlag(command, options)
 	command.Flags().IntVar(&options.Limit, "limit", 0, "stop after `count` entries (default: no limit)")
 }
 

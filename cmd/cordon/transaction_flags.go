@@ -53,7 +53,7 @@ func configureTransactionCommand(command *cobra.Command, parse parseFunc) *clien
 		if err != nil {
 			return fmt.Errorf("%w\nusage: %s", err, command.UseLine())
 		}
-		return clientcli.RunTransaction(command.Context(), command.OutOrStdout(), command.ErrOrStderr(), *options, arguments[0], operations)
+		return clientcli.RunTransaction(options.BuildContext(command.Context()), command.OutOrStdout(), command.ErrOrStderr(), *options, arguments[0], operations)
 	}
 	return options
 }
@@ -74,6 +74,11 @@ func addIdentityFlags(command *cobra.Command, options *clientcli.Options) {
 
 func addAfterFlag(command *cobra.Command, options *clientcli.Options) {
 	command.Flags().StringArrayVar(&options.After, "after", nil, "read a dependency at `COLLECTION:POSITION` or later; of a transaction ID, every entry counts")
+	addAllowStaleFlag(command, options)
+}
+
+func addAllowStaleFlag(command *cobra.Command, options *clientcli.Options) {
+	command.Flags().BoolVar(&options.AllowsStaleReads, "allow-stale", false, "read the company's own copy of a dependency, instead of waiting while it is cut off")
 }
 
 var negativeNumber = regexp.MustCompile(`^-[0-9]`)

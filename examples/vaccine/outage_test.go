@@ -3,6 +3,7 @@ package main
 import (
 	"crypto/sha256"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -50,6 +51,37 @@ func TestTraceWhileAPartnerIsOffline(t *testing.T) {
 	if stdout != expected || !strings.Contains(stderr, "warning: maker+hospital-a did not answer") {
 		t.Errorf("the trace is %q with the warnings %q, expected %q with a warning", stdout, stderr, expected)
 	}
+}
+
+// The other three members of all are a quorum, so the maker cannot tell that they commit no further block.
+func TestOverrideAndTraceWhileAQuorumOfPartnersIsOffline(t *testing.T) {
+	s, ctx := startSupplyChain(t, "maker"), t.Context()
+	released, recalled := s.commissionCase(t, 1, 2).Lot, s.commissionCase(t, 2, 2).Lot
+	requireNoError(t, s.quality.RecallLot(ctx, recalled, "particles"))
+	profilePath := filepath.Join(t.TempDir(), "pharmacist.json")
+	harness.RunCommand(t, "client", "issue", "--dir", filepath.Join(s.directory, "companies", "maker"),
+		"--name", "pharmacist", "--role", "pharmacist", "--output", profilePath)
+	ledger, err := client.Open(profilePath)
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = ledger.Close() })
+	pharmacist := supplychain.Company{Client: ledger}
+	_, err = pharmacist.WaitForRecall(ctx, recalled)
+	requireNoError(t, err)
+	arguments := []string{"dev", "stop", "--dir", s.directory}
+	for _, partner := range []string{"supplier-a", "distributor-a", "distributor-b"} {
+		arguments = append(arguments, partner+"-s0-orderer0", partner+"-s1-orderer0")
+	}
+	harness.RunCommand(t, arguments...)
+
+	trace, warnings, err := runVaccine("trace", recalled.GetPackID("2-0"), "--as", "maker", "--dir", s.directory)
+	requireNoError(t, err)
+	if !strings.Contains(trace, "(recalled)") || !strings.Contains(warnings, "warning: all did not answer") {
+		t.Errorf("the trace is %q with the warnings %q, expected the recall and a warning", trace, warnings)
+	}
+	requireNoError(t, pharmacist.DispensePack(ctx, released, "1-0", overrideReason))
+	requireRefusal(t, pharmacist.DispensePack(ctx, recalled, "2-0", overrideReason), "recalled")
+	harness.RunCommand(t, "contract", "call", "maker", "inventory", "dispense", "--profile", profilePath, "--allow-stale", "--timeout", "5m",
+		fmt.Sprintf(`{"lot": %q, "pack": %q, "override_reason": "test"}`, released.GetID(), released.GetPackID("1-1")))
 }
 
 func TestEventUnderItsLegacyIDIsReadOnceAndRetracted(t *testing.T) {

@@ -29,8 +29,10 @@ type Options struct {
 	ProfilePath, Company, Directory string
 	IdempotencyKey                  string
 	// After holds minimum positions of dependencies, as COLLECTION:POSITION.
-	After   []string
-	Timeout time.Duration
+	After []string
+	// AllowsStaleReads applies client.WithStaleReads in BuildContext.
+	AllowsStaleReads bool
+	Timeout          time.Duration
 	// IsJSON prints the outcome as one JSON object, and IsRaw the bytes of the only value.
 	IsJSON, IsRaw bool
 	// At is the position or the transaction ID as of which a get or a query reads, or empty for the latest.
@@ -91,6 +93,14 @@ func (o *Options) FindProfile() (string, error) {
 		companies = append(companies, entry.Name())
 	}
 	return "", fmt.Errorf("no company %q in %s; it has %s", o.Company, o.Directory, strings.Join(companies, ", "))
+}
+
+// BuildContext returns the context for the transactions and queries of a command.
+func (o *Options) BuildContext(ctx context.Context) context.Context {
+	if o.AllowsStaleReads {
+		return client.WithStaleReads(ctx)
+	}
+	return ctx
 }
 
 // RunTransaction submits operations to collection and prints the outcome. Unless

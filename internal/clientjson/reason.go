@@ -38,7 +38,8 @@ var explanations = map[client.Reason]string{
 	client.ReasonMalformed:            "the nodes cannot parse it; check that their version matches this program's",
 	client.ReasonOverloaded:           "the orderers are overloaded; try again later",
 	client.ReasonNotReady:             "the orderers are starting; try again later",
-	client.ReasonMinimumNotReached:    "a dependency has not reached the position that the client has observed, or was given as \"after\"",
+	client.ReasonMinimumNotReached: "the company is cut off from a dependency, lags in it, or lacks a position that the client has observed or was given; " +
+		"while it is cut off, --allow-stale (allow_stale=true at a gateway) reads the company's own copy",
 }
 
 // ExplainReason returns the meaning of reason and a remedy, or an empty string.

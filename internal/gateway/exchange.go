@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/pagebudget"
 )
 
@@ -50,6 +51,11 @@ func (e *exchange) close() {
 func (e *exchange) runRoute(route *route) error {
 	if err := cmp.Or(e.parseParameters(route.parameters), checkHeaders(e.request)); err != nil {
 		return err
+	}
+	if allowsStaleReads, err := e.parseBoolean("allow_stale"); err != nil {
+		return err
+	} else if allowsStaleReads {
+		e.ctx = client.WithStaleReads(e.ctx)
 	}
 	// Package http reports the length 0 for an omitted body, and for any of HTTP/1.0 without this header.
 	if e.request.Method == http.MethodPut && e.request.ContentLength == 0 && e.request.Header.Get("Content-Length") == "" {
@@ -103,6 +109,15 @@ func (e *exchange) parseParameters(accepted []string) (err error) {
 		}
 	}
 	return nil
+}
+
+// parseBoolean returns false for an omitted parameter.
+func (e *exchange) parseBoolean(name string) (bool, error) {
+	value := e.parameters.Get(name)
+	if value != "" && value != "true" && value != "false" {
+		return false, newProblem(codeInvalidRequest, "%s is neither true nor false", name)
+	}
+	return value == "true", nil
 }
 
 func (e *exchange) requireParameter(name string) (string, error) {

@@ -40,6 +40,7 @@ paths:
         - $ref: "#/components/parameters/collection"
         - $ref: "#/components/parameters/idempotencyKey"
         - $ref: "#/components/parameters/disclose"
+        - $ref: "#/components/parameters/allowStale"
         - name: after
           in: query
           description: COLLECTION:POSITION or a transaction ID. Each dependency that it names is read at that position or later.
@@ -77,6 +78,7 @@ paths:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/at"
         - $ref: "#/components/parameters/via"
+        - $ref: "#/components/parameters/allowStale"
       responses:
         "200":
           description: The value. An absent record is 404 with the code record_absent.
@@ -126,6 +128,7 @@ paths:
         - {name: key, in: query, schema: {type: array, maxItems: 256, items: {type: string}}}
         - $ref: "#/components/parameters/at"
         - $ref: "#/components/parameters/via"
+        - $ref: "#/components/parameters/allowStale"
       responses:
         "200":
           description: One value per key, in order.
@@ -143,6 +146,7 @@ paths:
         - {name: reverse, in: query, description: Return the same records from the highest key down., schema: {type: boolean}}
         - $ref: "#/components/parameters/at"
         - $ref: "#/components/parameters/via"
+        - $ref: "#/components/parameters/allowStale"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
       responses:
@@ -162,6 +166,7 @@ paths:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/at"
         - $ref: "#/components/parameters/via"
+        - $ref: "#/components/parameters/allowStale"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
       responses:
@@ -197,6 +202,7 @@ paths:
         - {name: after, in: query, description: A position or a transaction ID. A cursor replaces it., schema: {type: string, default: "0"}}
         - $ref: "#/components/parameters/until"
         - $ref: "#/components/parameters/via"
+        - $ref: "#/components/parameters/allowStale"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
       responses:
@@ -214,6 +220,7 @@ paths:
         - {name: after, in: query, description: A position or a transaction ID. The default is the latest position., schema: {type: string}}
         - $ref: "#/components/parameters/until"
         - $ref: "#/components/parameters/via"
+        - $ref: "#/components/parameters/allowStale"
         - {name: Last-Event-ID, in: header, description: The id of the last event that was processed. It replaces after., schema: {type: string}}
       responses:
         "200":
@@ -293,6 +300,8 @@ components:
     prefix: {name: prefix, in: query, schema: {type: string}}
     at: {name: at, in: query, description: The position or the transaction ID to read at. The default is the latest position., schema: {type: string}}
     until: {name: until, in: query, description: The position or the transaction ID at which the feed ends., schema: {type: string}}
+    allowStale:
+      {name: allow_stale, in: query, description: "Reads the company's own copy of a dependency, instead of waiting while the company is cut off from it.", schema: {type: boolean}}
     via:
       {name: via, in: query, description: "A collection that depends on this one. The query runs there, so partners do not see it.", schema: {type: string}}
     limit: {name: limit, in: query, description: The most items in a page., schema: {type: integer, minimum: 1, maximum: 100000, default: 1000}}

@@ -30,8 +30,8 @@ func (e *exchange) parsePosition(name string) (*uint64, error) {
 func (e *exchange) parseQuery(positionName string) (query client.Query, err error) {
 	query = client.Query{Collection: e.collection, Via: e.parameters.Get("via"), Cursor: e.parameters.Get("cursor"), PageTimeout: e.timeout}
 	query.Start, query.End = e.parameters.Get("start"), e.parameters.Get("end")
-	if query.IsReversed = e.parameters.Get("reverse") == "true"; e.parameters.Has("reverse") && !query.IsReversed && e.parameters.Get("reverse") != "false" {
-		return query, newProblem(codeInvalidRequest, "reverse is neither true nor false")
+	if query.IsReversed, err = e.parseBoolean("reverse"); err != nil {
+		return query, err
 	}
 	if e.parameters.Has("limit") {
 		if query.Limit, err = strconv.Atoi(e.parameters.Get("limit")); err != nil || query.Limit < 1 || query.Limit > maxPageLimit {

@@ -103,6 +103,9 @@ func (b *Batch) addSubmission(submission *Submission) {
 	b.TransactionCount += int(submission.Envelope.TransactionCount)
 	b.ReservedBytes = addReservedBytes(b.ReservedBytes, submission.Envelope.ResultBytes)
 	b.StepBytes = addReservedBytes(b.StepBytes, submission.computeStepBytes())
+	if len(submission.Envelope.Minimums) > 0 && (len(b.Minimums) == 0 || b.AllowsStaleReads) {
+		b.AllowsStaleReads = submission.AllowsStaleReads()
+	}
 	for _, minimum := range submission.Envelope.Minimums {
 		id := CollectionID(minimum.Collection)
 		index, found := slices.BinarySearchFunc(b.Minimums, id, func(m Minimum, id CollectionID) int { return cmp.Compare(m.Collection, id) })

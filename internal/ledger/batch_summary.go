@@ -27,6 +27,8 @@ type BatchSummary struct {
 	StepBytes uint32
 	// Minimums holds the submissions' highest minimum for each collection, in ascending order of ID.
 	Minimums []Minimum
+	// AllowsStaleReads is set if the batch has a minimum, and Submission.AllowsStaleReads holds for each submission that has one.
+	AllowsStaleReads bool
 }
 
 // EncodeSummary returns the encoded wire.BatchSummary of a single-shard batch.
@@ -34,7 +36,7 @@ func (s *BatchSummary) EncodeSummary() []byte {
 	fields := &wire.BatchSummary{
 		Digest: s.Digest[:], Origin: uint32(s.Origin), BaseHeight: s.BaseHeight,
 		TransactionCount: uint32(s.TransactionCount), ByteCount: uint32(s.ByteCount), ReservedBytes: s.ReservedBytes,
-		StepBytes: s.StepBytes,
+		StepBytes: s.StepBytes, AllowsStaleReads: s.AllowsStaleReads,
 	}
 	for _, minimum := range s.Minimums {
 		fields.Minimums = append(fields.Minimums,
@@ -60,7 +62,7 @@ func (p Parameters) ParseBatchSummary(collection *Collection, encoded []byte) (*
 	summary := &BatchSummary{
 		Digest: digest, Origin: NodeID(fields.Origin), Section: NodeID(fields.Origin).Cluster().Shard,
 		BaseHeight: fields.BaseHeight, TransactionCount: int(fields.TransactionCount), ByteCount: int(fields.ByteCount),
-		ReservedBytes: fields.ReservedBytes, StepBytes: fields.StepBytes,
+		ReservedBytes: fields.ReservedBytes, StepBytes: fields.StepBytes, AllowsStaleReads: fields.AllowsStaleReads,
 	}
 	for _, minimum := range fields.Minimums {
 		summary.Minimums = append(summary.Minimums, Minimum{CollectionID(minimum.Collection), minimum.Position})

@@ -17,12 +17,28 @@ type DependencyRead struct {
 	// MinHeight was usable at this orderer at ArrivedAt, when the batch arrived. A lower height could hide a confirmed write.
 	MinHeight uint64
 	ArrivedAt time.Time
+	// IgnoresIsolation is set if the read need not wait while a member is cut off from Dependency.
+	IgnoresIsolation bool
 	// ParentHeight is the dependency's entry in the parent block, below which no block can read.
 	ParentHeight uint64
 	// FreshHeights holds, by member, a height that its voters accept for this batch however old that height becomes.
 	FreshHeights map[CompanyID]uint64
 	// A shard with a steady lag need not be awaited while it is below LateHeight. It then executes the read, and its later blocks, late.
 	LateHeight uint64
+}
+
+// IgnoresIsolation returns DependencyRead.IgnoresIsolation for a batch with BatchSummary.AllowsStaleReads in a child of parent.
+func IgnoresIsolation(allowsStaleReads bool, parent *Header) bool {
+	return allowsStaleReads || !parent.GetRules().DefersIsolatedReads
+}
+
+// BlockRead is the read of one dependency by the batches of a proposed block.
+type BlockRead struct {
+	Dependency CollectionID
+	// ArrivalHeight was fresh at this voter when the last of those batches arrived.
+	ArrivalHeight uint64
+	// AllowsStale is set if all of them have BatchSummary.AllowsStaleReads.
+	AllowsStale bool
 }
 
 const (

@@ -26,6 +26,8 @@ type Rules struct {
 	AdvancesOnlyReadDependencies bool
 	// MeasuresFreshnessAtArrival: a read must be fresh as of its batch's arrival at the voter, instead of the proposal's.
 	MeasuresFreshnessAtArrival bool
+	// DefersIsolatedReads: a read waits while a member is cut off from its dependency, unless its submission allows stale reads.
+	DefersIsolatedReads bool
 	// HasLongVectors: a collection may add any number of dependencies, a header may omit
 	// the unchanged entries, and a block has fewer transactions if it has many dependencies.
 	HasLongVectors bool

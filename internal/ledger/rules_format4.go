@@ -8,6 +8,7 @@ func buildFormat4Rules() Rules {
 	// Ordering.
 	rules.RetainsAfterClosure = true
 	rules.MeasuresFreshnessAtArrival = true
+	rules.DefersIsolatedReads = true
 	rules.HasByteSlowdowns = true
 	rules.RepaysClockErrors = true
 	rules.CopiesUnsharedEntries = true

@@ -73,6 +73,12 @@ func (s *Submission) IsFeedQuery() bool {
 	return extension.UnmarshalVTUnsafe(s.Envelope.ProtoReflect().GetUnknown()) == nil && extension.FeedQuery
 }
 
+// AllowsStaleReads decodes wire.ReadExtension.AllowsStaleReads. A malformed extension counts as absent.
+func (s *Submission) AllowsStaleReads() bool {
+	var extension wire.ReadExtension
+	return len(s.Envelope.Minimums) > 0 && extension.UnmarshalVTUnsafe(s.Envelope.ProtoReflect().GetUnknown()) == nil && extension.AllowsStaleReads
+}
+
 // EncodeEnvelope returns the encoding of envelope in a submission for format.
 func EncodeEnvelope(envelope *wire.Envelope, format Format, extraSteps int) ([]byte, error) {
 	var extension wire.EnvelopeExtension

@@ -88,8 +88,8 @@ func (a logAdapter) IsDependencyClosed(id ledger.CollectionID) bool {
 
 func (a logAdapter) GetReadGate() mempool.ReadGate { return a.log.readGate }
 
-func (a logAdapter) FindStall(dependency ledger.CollectionID, section int) (time.Time, bool) {
-	return a.log.readGate.FindStall(dependency, section)
+func (a logAdapter) FindStall(dependency ledger.CollectionID, section int, allowsStaleReads bool) (time.Time, bool) {
+	return a.log.readGate.FindStall(dependency, section, allowsStaleReads)
 }
 
 func (a logAdapter) MeasureExecutionLag() (time.Duration, bool) { return a.log.measureExecutionLag() }

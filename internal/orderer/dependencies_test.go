@@ -10,6 +10,7 @@ import (
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer/vector"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -135,6 +136,27 @@ func TestReadMustBeFreshAtArrivalOfEveryBatch(t *testing.T) {
 		c.checkVerdict(c.buildBlock(privateName, nil, early), expected)
 		c.checkVerdict(c.buildBlock(privateName, nil, offerRead(), early), "stale")
 		c.checkVerdict(c.buildBlock(privateName, nil, append(c.buildReads(largestName), early)...), "stale")
+	}
+}
+
+func TestIsolatedVoterAcceptsOnlyBlockWhoseReadsAllAllowStaleData(t *testing.T) {
+	c := startCluster(t)
+	c.appendBlock(privateName, nil, 1)
+	c.subject.findLog(largestName).isolation.minFreshHeight = noFreshHeight
+	allowStaleReads := func(envelope *wire.Envelope) {
+		c.setMinimum(largestName, 0)(envelope)
+		envelope.ProtoReflect().SetUnknown(wire.Encode(&wire.ReadExtension{AllowsStaleReads: true}))
+	}
+	stale, strict := c.buildBatch(privateName, 1, allowStaleReads), c.buildBatch(privateName, 1, c.setMinimum(largestName, 0))
+	deferred := consensus.ErrDeferred.Error()
+	c.checkVerdict(c.buildBlock(privateName, nil, stale), "")
+	c.checkVerdict(c.buildBlock(privateName, nil, stale, strict), deferred)
+	c.checkVerdict(c.buildBlock(privateName, nil, strict, stale), deferred)
+	// A faulty origin mixes both kinds of submission in one batch.
+	for _, mixed := range [][]*ledger.Batch{{stale, strict}, {strict, stale}} {
+		fields := &wire.Batch{Origin: uint32(stale.Origin), BaseHeight: stale.BaseHeight}
+		fields.Submissions = [][]byte{mixed[0].Submissions[0].Encoded, mixed[1].Submissions[0].Encoded}
+		c.checkVerdict(c.buildBlock(privateName, nil, require.Value(c.subject.directory.ParseBatch(c.subject.collection, wire.Encode(fields)))), deferred)
 	}
 }
 

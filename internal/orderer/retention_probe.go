@@ -159,7 +159,7 @@ func (p *retentionProber) listRoundProbes() (probes []ledger.KeyProbe) {
 	for _, dependency := range p.listRetainedDependencies() {
 		id := dependency.collection.ID
 		position, _ := p.log.history.delivered.GetVector().FindPosition(id)
-		_, isStalled := adapter.FindStall(id, p.log.self.Cluster().Shard)
+		_, isStalled := adapter.FindStall(id, p.log.self.Cluster().Shard, false)
 		if p.canRead(dependency) && position < p.dependencyPositions[id] && !isStalled {
 			probes = append(probes, ledger.KeyProbe{Minimums: []*wire.MinimumPosition{{Collection: uint64(id)}}})
 		}

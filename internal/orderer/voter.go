@@ -206,14 +206,14 @@ func (v *voter) CheckBlock(block *consensus.Block, parent *ledger.Header, receiv
 	if v.log.exceedsEpochRate(header.Change, time.Unix(0, header.TimestampNs)) {
 		return fmt.Errorf("the member has replaced its seat %d times within %s", maxSeatChangeCount, seatChangeWindow)
 	}
-	reads, arrivalHeights, isKnown := v.log.mempool.ListReads(block)
+	reads, isKnown := v.log.mempool.ListReads(block)
 	if !isKnown {
 		return consensus.ErrDeferred
 	}
 	if _, isJoining := v.log.committee.FindJoiningSeat(); isJoining && len(reads) > 0 {
 		return fmt.Errorf("block %d reads a dependency before the added member votes", header.Height)
 	}
-	err := v.log.frontiers.CheckVector(header, parent, reads, arrivalHeights, receivedAt)
+	err := v.log.frontiers.CheckVector(header, parent, reads, receivedAt)
 	if err == nil && !v.log.hold.checkProposal(header, parent) {
 		err = consensus.ErrDeferred
 	}

@@ -65,6 +65,8 @@ type Client struct {
 	workload.Client
 	Company  ledger.CompanyID
 	Identity *submission.Identity
+	// AllowsStaleReads is submission.Draft.AllowsStaleReads for the next transactions.
+	AllowsStaleReads bool
 	// Host is nil before World.Start.
 	Host *simnet.Host
 
@@ -149,6 +151,7 @@ func (c *Client) newRequest(collection *ledger.Collection, shard int, isCrossSha
 	for slices.Contains(w.AvoidedOrderers, r.draft.Cluster.Orderer(r.ordererIndex)) {
 		r.ordererIndex = w.Random.IntN(w.Parameters.OrdererCount())
 	}
+	r.draft.AllowsStaleReads = c.AllowsStaleReads
 	r.timer = c.script.Env.NewTimer(func() {
 		w.Counters["client/retry"]++
 		r.ordererIndex, r.timeout = (r.ordererIndex+1)%w.Parameters.OrdererCount(), min(2*r.timeout, maxRetryTimeout)

@@ -31,6 +31,8 @@ type Draft struct {
 	// Format is the latest that the collection is known to have. Zero means the descriptor's.
 	Format   ledger.Format
 	Minimums []*wire.MinimumPosition
+	// AllowsStaleReads is wire.ReadExtension.AllowsStaleReads. It is omitted in a format whose reads never wait for an isolation.
+	AllowsStaleReads bool
 	// IsExpensive asks for more writes, and in format 2 more steps, for transactions that an earlier block had too few for.
 	IsExpensive bool
 	// ExtraSteps is what each transaction may use beyond ledger.FreeSteps. Seal raises it for approvals and inspections.
@@ -111,9 +113,13 @@ func (i *Identity) Seal(session *Session, draft *Draft) (*Sealed, error) {
 		SigningKey:       key.publicKey,
 		ResultBytes:      uint32(reservations.totalBytes),
 	}
+	rules := max(draft.Format, session.collection.Format).GetRules()
 	isNoFeedQuery := func(t *contract.Transaction) bool { return t.Query.GetFeed() == nil }
-	if !slices.ContainsFunc(draft.Transactions, isNoFeedQuery) && max(draft.Format, session.collection.Format).GetRules().MarksFeedQueries {
+	if !slices.ContainsFunc(draft.Transactions, isNoFeedQuery) && rules.MarksFeedQueries {
 		envelope.ProtoReflect().SetUnknown(wire.Encode(&wire.EnvelopeExtension{FeedQuery: true}))
+	}
+	if draft.AllowsStaleReads && rules.DefersIsolatedReads {
+		envelope.ProtoReflect().SetUnknown(wire.AppendEncoded(envelope.ProtoReflect().GetUnknown(), &wire.ReadExtension{AllowsStaleReads: true}))
 	}
 	known := session.Roots.findKnownVector(selected)
 	sealed, err := session.sealRequest(key.signer, buffers, draft.Format, extraSteps, envelope, known)

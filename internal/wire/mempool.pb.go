@@ -316,9 +316,11 @@ type BatchSummary struct {
 	// The sum of its submissions' Envelope.result_bytes, up to 16 MiB.
 	ReservedBytes uint32 `protobuf:"varint,12,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
 	// What its submissions' declared steps add to reserved_bytes since format 3, up to 16 MiB.
-	StepBytes     uint32 `protobuf:"varint,21,opt,name=step_bytes,json=stepBytes,proto3" json:"step_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StepBytes uint32 `protobuf:"varint,21,opt,name=step_bytes,json=stepBytes,proto3" json:"step_bytes,omitempty"`
+	// Since format 4: each of its submissions that has a minimum has ReadExtension.allows_stale_reads.
+	AllowsStaleReads bool `protobuf:"varint,22,opt,name=allows_stale_reads,json=allowsStaleReads,proto3" json:"allows_stale_reads,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BatchSummary) Reset() {
@@ -407,6 +409,59 @@ func (x *BatchSummary) GetStepBytes() uint32 {
 	return 0
 }
 
+func (x *BatchSummary) GetAllowsStaleReads() bool {
+	if x != nil {
+		return x.AllowsStaleReads
+	}
+	return false
+}
+
+// ReadExtension holds the fields of an envelope since format 4, which only orderers decode. It shares the numbers of EnvelopeExtension.
+type ReadExtension struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The submission's dependency reads do not wait while a company is cut off from the dependency.
+	AllowsStaleReads bool `protobuf:"varint,22,opt,name=allows_stale_reads,json=allowsStaleReads,proto3" json:"allows_stale_reads,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ReadExtension) Reset() {
+	*x = ReadExtension{}
+	mi := &file_cordon_v1_mempool_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadExtension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadExtension) ProtoMessage() {}
+
+func (x *ReadExtension) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_mempool_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadExtension.ProtoReflect.Descriptor instead.
+func (*ReadExtension) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_mempool_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReadExtension) GetAllowsStaleReads() bool {
+	if x != nil {
+		return x.AllowsStaleReads
+	}
+	return false
+}
+
 // AvailabilityVote states that its signer has verified batches of its cluster and has them on its disk.
 type AvailabilityVote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -421,7 +476,7 @@ type AvailabilityVote struct {
 
 func (x *AvailabilityVote) Reset() {
 	*x = AvailabilityVote{}
-	mi := &file_cordon_v1_mempool_proto_msgTypes[4]
+	mi := &file_cordon_v1_mempool_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +488,7 @@ func (x *AvailabilityVote) String() string {
 func (*AvailabilityVote) ProtoMessage() {}
 
 func (x *AvailabilityVote) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_mempool_proto_msgTypes[4]
+	mi := &file_cordon_v1_mempool_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +501,7 @@ func (x *AvailabilityVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AvailabilityVote.ProtoReflect.Descriptor instead.
 func (*AvailabilityVote) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_mempool_proto_rawDescGZIP(), []int{4}
+	return file_cordon_v1_mempool_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AvailabilityVote) GetHeight() uint64 {
@@ -484,7 +539,7 @@ type Availability struct {
 
 func (x *Availability) Reset() {
 	*x = Availability{}
-	mi := &file_cordon_v1_mempool_proto_msgTypes[5]
+	mi := &file_cordon_v1_mempool_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +551,7 @@ func (x *Availability) String() string {
 func (*Availability) ProtoMessage() {}
 
 func (x *Availability) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_mempool_proto_msgTypes[5]
+	mi := &file_cordon_v1_mempool_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +564,7 @@ func (x *Availability) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Availability.ProtoReflect.Descriptor instead.
 func (*Availability) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_mempool_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_mempool_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Availability) GetSummaries() [][]byte {
@@ -546,7 +601,7 @@ type BatchLocation struct {
 
 func (x *BatchLocation) Reset() {
 	*x = BatchLocation{}
-	mi := &file_cordon_v1_mempool_proto_msgTypes[6]
+	mi := &file_cordon_v1_mempool_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +613,7 @@ func (x *BatchLocation) String() string {
 func (*BatchLocation) ProtoMessage() {}
 
 func (x *BatchLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_mempool_proto_msgTypes[6]
+	mi := &file_cordon_v1_mempool_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +626,7 @@ func (x *BatchLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchLocation.ProtoReflect.Descriptor instead.
 func (*BatchLocation) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_mempool_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_mempool_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BatchLocation) GetSegment() uint32 {
@@ -616,7 +671,7 @@ type StoredBlock struct {
 
 func (x *StoredBlock) Reset() {
 	*x = StoredBlock{}
-	mi := &file_cordon_v1_mempool_proto_msgTypes[7]
+	mi := &file_cordon_v1_mempool_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +683,7 @@ func (x *StoredBlock) String() string {
 func (*StoredBlock) ProtoMessage() {}
 
 func (x *StoredBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_mempool_proto_msgTypes[7]
+	mi := &file_cordon_v1_mempool_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +696,7 @@ func (x *StoredBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredBlock.ProtoReflect.Descriptor instead.
 func (*StoredBlock) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_mempool_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_mempool_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoredBlock) GetHeader() []byte {
@@ -694,7 +749,7 @@ const file_cordon_v1_mempool_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\adigests\x18\x02 \x01(\fR\adigests\x12-\n" +
 	"\x12recovered_orderers\x18\x03 \x03(\rR\x11recoveredOrderers\x12#\n" +
-	"\rbatch_indexes\x18\x04 \x03(\rR\fbatchIndexes\"\xa9\x02\n" +
+	"\rbatch_indexes\x18\x04 \x03(\rR\fbatchIndexes\"\xd7\x02\n" +
 	"\fBatchSummary\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\rR\x06origin\x12\x1f\n" +
@@ -706,7 +761,10 @@ const file_cordon_v1_mempool_proto_rawDesc = "" +
 	"\bminimums\x18\x06 \x03(\v2\x1a.cordon.v1.MinimumPositionR\bminimums\x12%\n" +
 	"\x0ereserved_bytes\x18\f \x01(\rR\rreservedBytes\x12\x1d\n" +
 	"\n" +
-	"step_bytes\x18\x15 \x01(\rR\tstepBytes\"\x85\x01\n" +
+	"step_bytes\x18\x15 \x01(\rR\tstepBytes\x12,\n" +
+	"\x12allows_stale_reads\x18\x16 \x01(\bR\x10allowsStaleReads\"=\n" +
+	"\rReadExtension\x12,\n" +
+	"\x12allows_stale_reads\x18\x16 \x01(\bR\x10allowsStaleReads\"\x85\x01\n" +
 	"\x10AvailabilityVote\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12%\n" +
 	"\x0esummary_hashes\x18\x02 \x01(\fR\rsummaryHashes\x122\n" +
@@ -745,27 +803,28 @@ func file_cordon_v1_mempool_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_mempool_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_mempool_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_cordon_v1_mempool_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_cordon_v1_mempool_proto_goTypes = []any{
 	(Fanout)(0),              // 0: cordon.v1.Fanout
 	(*Batches)(nil),          // 1: cordon.v1.Batches
 	(*BatchFetch)(nil),       // 2: cordon.v1.BatchFetch
 	(*BlockDigests)(nil),     // 3: cordon.v1.BlockDigests
 	(*BatchSummary)(nil),     // 4: cordon.v1.BatchSummary
-	(*AvailabilityVote)(nil), // 5: cordon.v1.AvailabilityVote
-	(*Availability)(nil),     // 6: cordon.v1.Availability
-	(*BatchLocation)(nil),    // 7: cordon.v1.BatchLocation
-	(*StoredBlock)(nil),      // 8: cordon.v1.StoredBlock
-	(*MinimumPosition)(nil),  // 9: cordon.v1.MinimumPosition
-	(*Signature)(nil),        // 10: cordon.v1.Signature
+	(*ReadExtension)(nil),    // 5: cordon.v1.ReadExtension
+	(*AvailabilityVote)(nil), // 6: cordon.v1.AvailabilityVote
+	(*Availability)(nil),     // 7: cordon.v1.Availability
+	(*BatchLocation)(nil),    // 8: cordon.v1.BatchLocation
+	(*StoredBlock)(nil),      // 9: cordon.v1.StoredBlock
+	(*MinimumPosition)(nil),  // 10: cordon.v1.MinimumPosition
+	(*Signature)(nil),        // 11: cordon.v1.Signature
 }
 var file_cordon_v1_mempool_proto_depIdxs = []int32{
 	0,  // 0: cordon.v1.Batches.fanout:type_name -> cordon.v1.Fanout
 	3,  // 1: cordon.v1.BatchFetch.blocks:type_name -> cordon.v1.BlockDigests
-	9,  // 2: cordon.v1.BatchSummary.minimums:type_name -> cordon.v1.MinimumPosition
-	10, // 3: cordon.v1.AvailabilityVote.signature:type_name -> cordon.v1.Signature
-	5,  // 4: cordon.v1.Availability.votes:type_name -> cordon.v1.AvailabilityVote
-	7,  // 5: cordon.v1.StoredBlock.locations:type_name -> cordon.v1.BatchLocation
+	10, // 2: cordon.v1.BatchSummary.minimums:type_name -> cordon.v1.MinimumPosition
+	11, // 3: cordon.v1.AvailabilityVote.signature:type_name -> cordon.v1.Signature
+	6,  // 4: cordon.v1.Availability.votes:type_name -> cordon.v1.AvailabilityVote
+	8,  // 5: cordon.v1.StoredBlock.locations:type_name -> cordon.v1.BatchLocation
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -785,7 +844,7 @@ func file_cordon_v1_mempool_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_mempool_proto_rawDesc), len(file_cordon_v1_mempool_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1346,6 +1346,8 @@ type Announcement struct {
 	// From wire version 4. Zero, unless the sender votes on the collection and has been cut off from a quorum of it.
 	// It is the maximum value during that isolation, and then the height that the collection had reached by its end.
 	MinFreshHeight uint64 `protobuf:"varint,6,opt,name=min_fresh_height,json=minFreshHeight,proto3" json:"min_fresh_height,omitempty"`
+	// From wire version 4. The sender defers a read below this height because of an isolation, unless that read may be stale.
+	DeferralHeight uint64 `protobuf:"varint,7,opt,name=deferral_height,json=deferralHeight,proto3" json:"deferral_height,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1418,6 +1420,13 @@ func (x *Announcement) GetFirstBackloggedHeight() uint64 {
 func (x *Announcement) GetMinFreshHeight() uint64 {
 	if x != nil {
 		return x.MinFreshHeight
+	}
+	return 0
+}
+
+func (x *Announcement) GetDeferralHeight() uint64 {
+	if x != nil {
+		return x.DeferralHeight
 	}
 	return 0
 }
@@ -2588,7 +2597,7 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\"q\n" +
 	"\rAnnouncements\x12=\n" +
 	"\rannouncements\x18\x01 \x03(\v2\x17.cordon.v1.AnnouncementR\rannouncements\x12!\n" +
-	"\fis_broadcast\x18\x02 \x01(\bR\visBroadcast\"\x89\x02\n" +
+	"\fis_broadcast\x18\x02 \x01(\bR\visBroadcast\"\xb2\x02\n" +
 	"\fAnnouncement\x12\x1e\n" +
 	"\n" +
 	"dependency\x18\x01 \x01(\x06R\n" +
@@ -2597,7 +2606,8 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x0frequired_height\x18\x03 \x01(\x04R\x0erequiredHeight\x12)\n" +
 	"\x10exchanged_height\x18\x04 \x01(\x04R\x0fexchangedHeight\x126\n" +
 	"\x17first_backlogged_height\x18\x05 \x01(\x04R\x15firstBackloggedHeight\x12(\n" +
-	"\x10min_fresh_height\x18\x06 \x01(\x04R\x0eminFreshHeight\"`\n" +
+	"\x10min_fresh_height\x18\x06 \x01(\x04R\x0eminFreshHeight\x12'\n" +
+	"\x0fdeferral_height\x18\a \x01(\x04R\x0edeferralHeight\"`\n" +
 	"\x0eCatchUpRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x128\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x16.cordon.v1.IncarnationR\vincarnation\"\xf1\x02\n" +

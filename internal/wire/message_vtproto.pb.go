@@ -1397,6 +1397,11 @@ func (m *Announcement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeferralHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeferralHeight))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.MinFreshHeight != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinFreshHeight))
 		i--
@@ -3110,6 +3115,9 @@ func (m *Announcement) SizeVT() (n int) {
 	}
 	if m.MinFreshHeight != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinFreshHeight))
+	}
+	if m.DeferralHeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeferralHeight))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6256,6 +6264,25 @@ func (m *Announcement) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinFreshHeight |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeferralHeight", wireType)
+			}
+			m.DeferralHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeferralHeight |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11230,6 +11257,25 @@ func (m *Announcement) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinFreshHeight |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeferralHeight", wireType)
+			}
+			m.DeferralHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeferralHeight |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -166,7 +166,7 @@ func (v *View) getLotStatuses(ctx context.Context, lots []string) (statusByLot m
 // getRecall adds the author and the time to value, unless the company lacks that history, as after a retention or its addition to the collection.
 func (v *View) getRecall(ctx context.Context, query client.Query, key string, value client.Value) (client.Version, error) {
 	query.Limit = 1
-	for version, err := range v.ledger.GetHistory(ctx, query, key) {
+	for version, err := range v.ledger.GetHistory(client.WithStaleReads(ctx), query, key) {
 		if !errors.Is(err, client.ErrHistoryPruned) {
 			return version, err
 		}

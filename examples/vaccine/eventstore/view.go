@@ -34,7 +34,7 @@ type Entry struct {
 	legacyID string
 }
 
-// View reads all collections of one company, each at a fixed position. It is safe for concurrent use.
+// View reads all collections of one company, each at a fixed position. Its reads therefore need not wait for the end of an outage. It is safe for concurrent use.
 type View struct {
 	ledger    *client.Client
 	queries   []client.Query
@@ -92,7 +92,7 @@ func buildQuery(ctx context.Context, ledger *client.Client, collection string) (
 			query.At = &position
 		}
 	}
-	snapshot, err := ledger.GetAt(ctx, query)
+	snapshot, err := ledger.GetAt(client.WithStaleReads(ctx), query)
 	if failure, _ := errors.AsType[*client.QueryError](err); failure != nil && failure.Reason == client.ReasonDependencyClosed {
 		// No partner sees a query of a closed collection. The other members may have continued it without this company.
 		query.Via, isStale = "", true
@@ -210,7 +210,7 @@ func (v *View) scanRecords(ctx context.Context, query client.Query, identifier s
 		// The braces keep an identifier's index on one shard.
 		prefix = indexPrefix + "{" + computeDigest(identifier) + "}/"
 	}
-	for stored, err := range v.ledger.Scan(ctx, query, prefix) {
+	for stored, err := range v.ledger.Scan(client.WithStaleReads(ctx), query, prefix) {
 		if err != nil {
 			return nil, err
 		}
@@ -234,7 +234,7 @@ func (v *View) loadValues(ctx context.Context, query client.Query, records []cli
 
 func (v *View) getValues(ctx context.Context, query client.Query, keys []string) (values []client.Value, err error) {
 	for chunk := range slices.Chunk(keys, maxKeysPerQuery) {
-		snapshot, err := v.ledger.GetAt(ctx, query, chunk...)
+		snapshot, err := v.ledger.GetAt(client.WithStaleReads(ctx), query, chunk...)
 		if err != nil {
 			return nil, err
 		}

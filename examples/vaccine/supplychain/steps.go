@@ -132,6 +132,7 @@ func (c Company) PackCase(ctx context.Context, shipment Case) error {
 // The case leaves the sender's inventory and enters the shared collection by a transfer, exactly once. If that
 // is rejected, the case is packed again. After any other error, call ShipCase again.
 func (c Company) ShipCase(ctx context.Context, shipment Case, overrideReason string) error {
+	ctx = applyOverride(ctx, overrideReason)
 	if err := c.transferCase(ctx, shipment, overrideReason); err != nil {
 		return err
 	}
@@ -175,9 +176,17 @@ func (c Company) UnpackCase(ctx context.Context, shipment Case) error {
 // Without a recent heartbeat it is refused, unless overrideReason is set, which it then records.
 func (c Company) DispensePack(ctx context.Context, lot Lot, serial, overrideReason string) error {
 	pack := lot.GetPackID(serial)
-	return c.submitStep(ctx, step{
+	return c.submitStep(applyOverride(ctx, overrideReason), step{
 		collection: privateCollection,
 		call:       client.Call("inventory", "dispense", object{"lot": lot.GetID(), "pack": pack, "override_reason": overrideReason}),
 		events:     []object{newEvent(epcis.ObjectEvent, "dispensing", time.Now(), object{"action": "OBSERVE", "epcList": []string{pack}})},
 	})
+}
+
+// applyOverride lets a step with an override read the company's own copy of all, instead of waiting for the end of an outage.
+func applyOverride(ctx context.Context, overrideReason string) context.Context {
+	if overrideReason == "" {
+		return ctx
+	}
+	return client.WithStaleReads(ctx)
 }

@@ -23,9 +23,10 @@ const maxOpenBatchCount = 64
 type pendingBatch struct {
 	submissions []*ledger.Submission
 	waiters     []*waiter
-	// minimums are those of the first submission. All others name the same collections.
-	minimums []*wire.MinimumPosition
-	usage    usage
+	// minimums are those of the first submission. All others name the same collections, and agree on allowsStaleReads.
+	minimums         []*wire.MinimumPosition
+	allowsStaleReads bool
+	usage            usage
 	// reservedBytes is what the submissions reserve for their results.
 	reservedBytes int
 	// verdicts has an element for each submission whose verification has started.
@@ -61,7 +62,7 @@ func newBatcher(env node.Env, verifyBatch func(*pendingBatch)) *batcher {
 // addSubmission adds to an open batch, which closes about one interval after the previous one, at the
 // given phase. The batches of a cluster's origins then share syncs and availability votes.
 func (b *batcher) addSubmission(submission *ledger.Submission, admitted *waiter, phase, interval time.Duration) {
-	batch := b.selectBatch(submission.Envelope.Minimums, admitted)
+	batch := b.selectBatch(submission, admitted)
 	batch.reservedBytes += admitted.reservedBytes
 	batch.submissions = append(batch.submissions, submission)
 	batch.waiters = append(batch.waiters, admitted)
@@ -78,10 +79,12 @@ func (b *batcher) addSubmission(submission *ledger.Submission, admitted *waiter,
 	}
 }
 
-// selectBatch returns an open batch for the collections of minimums, with room for admitted.
-func (b *batcher) selectBatch(minimums []*wire.MinimumPosition, admitted *waiter) *pendingBatch {
+// selectBatch returns an open batch for the reads of submission, with room for admitted.
+func (b *batcher) selectBatch(submission *ledger.Submission, admitted *waiter) *pendingBatch {
+	minimums, allowsStaleReads := submission.Envelope.Minimums, submission.AllowsStaleReads()
 	index := slices.IndexFunc(b.open, func(batch *pendingBatch) bool {
-		return slices.EqualFunc(batch.minimums, minimums, func(a, b *wire.MinimumPosition) bool { return a.Collection == b.Collection })
+		return batch.allowsStaleReads == allowsStaleReads &&
+			slices.EqualFunc(batch.minimums, minimums, func(a, b *wire.MinimumPosition) bool { return a.Collection == b.Collection })
 	})
 	switch {
 	case index >= 0 && b.open[index].hasRoomFor(admitted):
@@ -91,7 +94,7 @@ func (b *batcher) selectBatch(minimums []*wire.MinimumPosition, admitted *waiter
 	case len(b.open) == maxOpenBatchCount:
 		b.closeBatch(b.open[0])
 	}
-	b.open = append(b.open, &pendingBatch{minimums: minimums})
+	b.open = append(b.open, &pendingBatch{minimums: minimums, allowsStaleReads: allowsStaleReads})
 	return b.open[len(b.open)-1]
 }
 

@@ -20,15 +20,16 @@ type deferredSubmission struct {
 	receivedAt time.Time
 }
 
-// findStallTimeout reports whether a dependency that envelope reads has stalled. The timeout runs from the start
+// findStallTimeout reports whether a dependency that submission reads has stalled. The timeout runs from the start
 // of the stall, so that the reads during a long one do not occupy their client's quota and window.
-func (in *Intake) findStallTimeout(envelope *wire.Envelope) (remaining time.Duration, isStalled bool) {
+func (in *Intake) findStallTimeout(submission *ledger.Submission) (remaining time.Duration, isStalled bool) {
+	envelope, allowsStaleReads := &submission.Envelope, submission.AllowsStaleReads()
 	remaining, section := MinimumTimeout, in.Self.Cluster().Shard
 	if envelope.CrossShard {
 		section = in.Directory.ShardCount
 	}
 	for _, minimum := range envelope.Minimums {
-		if since, found := in.log.FindStall(ledger.CollectionID(minimum.Collection), section); found {
+		if since, found := in.log.FindStall(ledger.CollectionID(minimum.Collection), section, allowsStaleReads); found {
 			remaining, isStalled = min(remaining, timing.GetRemaining(MinimumTimeout, since, in.env.Now())), true
 		}
 	}
@@ -45,7 +46,7 @@ func (in *Intake) holdsMinimums(submission *ledger.Submission) bool {
 }
 
 func (in *Intake) addOrDefer(deferred deferredSubmission) {
-	switch remaining, isStalled := in.findStallTimeout(&deferred.submission.Envelope); {
+	switch remaining, isStalled := in.findStallTimeout(deferred.submission); {
 	case !isStalled && in.holdsMinimums(deferred.submission):
 		in.addToBatch(deferred.submission, deferred.waiter)
 	case remaining == 0 || timing.GetRemaining(MinimumTimeout, deferred.receivedAt, in.env.Now()) == 0:
@@ -75,7 +76,7 @@ func (in *Intake) recheckDeferred() {
 	}
 	// A stalled batch may still be ordered, but must not make this orderer seem overloaded until then.
 	in.unorderedReads = slices.DeleteFunc(in.unorderedReads, func(batch *pendingBatch) bool {
-		remaining, isStalled := in.findStallTimeout(&batch.submissions[0].Envelope)
+		remaining, isStalled := in.findStallTimeout(batch.submissions[0])
 		if isStalled && remaining == 0 {
 			in.rejectBatch(batch, wire.RejectionReason_REJECTION_REASON_MINIMUM_NOT_REACHED)
 		}

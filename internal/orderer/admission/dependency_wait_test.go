@@ -17,7 +17,7 @@ type stalledLog struct {
 	checkCount int
 }
 
-func (l *stalledLog) FindStall(ledger.CollectionID, int) (time.Time, bool) {
+func (l *stalledLog) FindStall(ledger.CollectionID, int, bool) (time.Time, bool) {
 	l.checkCount++
 	return l.stalledAt, true
 }

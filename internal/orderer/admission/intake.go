@@ -27,7 +27,8 @@ type Log interface {
 	// IsDependencyClosed reports whether no later block can read a larger collection.
 	IsDependencyClosed(id ledger.CollectionID) bool
 	// FindStall reports whether this orderer's reads of dependency in section wait for it, and since when.
-	FindStall(dependency ledger.CollectionID, section int) (since time.Time, isStalled bool)
+	FindStall(dependency ledger.CollectionID, section int, allowsStaleReads bool) (since time.Time, isStalled bool)
+	GetDelivered() *ledger.Header
 	GetCongestion() Congestion
 	// SubmitBatch has verified submissions ordered as one batch, and calls onDelivered with the height of its block.
 	// The height is zero if all of them have expired first, or if their reads have stalled for the lifetime of a batch.
@@ -142,7 +143,8 @@ func (in *Intake) findRejectionReason(client ledger.NodeID, submission *ledger.S
 	case submission.Envelope.Expiry < in.env.Now().Add(-in.MaxClockError).Unix(),
 		ledger.ExceedsMaxLifetime(&submission.Envelope, in.log.GetAdmissionTime()):
 		return wire.RejectionReason_REJECTION_REASON_EXPIRED
-	case !in.log.IsAdmitting():
+	// Orderers of v0.3.0 would summarize the batch differently.
+	case !in.log.IsAdmitting(), submission.AllowsStaleReads() && !in.log.GetDelivered().GetRules().DefersIsolatedReads:
 		return wire.RejectionReason_REJECTION_REASON_NOT_READY
 	case !in.canAdmit(client, submission):
 		return wire.RejectionReason_REJECTION_REASON_OVERLOADED

@@ -20,9 +20,8 @@ type blockChecker struct {
 	checkedBlock *consensus.Block
 	verdict      error
 	isVerifying  bool
-	// reads are the collections for which checkedBlock has a minimum.
-	reads          []ledger.CollectionID
-	arrivalHeights map[ledger.CollectionID]uint64
+	// reads has the collections for which checkedBlock has a minimum.
+	reads []ledger.BlockRead
 }
 
 func newBlockChecker(m *member, p *pool, onVerdict func()) *blockChecker {
@@ -108,7 +107,7 @@ func (c *blockChecker) checkContent(block *consensus.Block, ancestors chain) err
 	if !header.HasReservations(reservedBytes) {
 		return fmt.Errorf("block %d does not count all of its declared steps", header.Height)
 	}
-	c.reads, c.arrivalHeights = listReads(summaries), c.pool.findArrivalHeights(summaries)
+	c.reads = c.pool.listBlockReads(summaries)
 	return nil
 }
 

@@ -27,15 +27,17 @@ const maxFreshHeightsAge = 5 * time.Second
 
 // freshHeightsKey selects the announcements of a dependency that were received within age, which is in whole seconds.
 type freshHeightsKey struct {
-	dependency ledger.CollectionID
-	age        time.Duration
+	dependency       ledger.CollectionID
+	age              time.Duration
+	ignoresIsolation bool
 }
 
 // readClass identifies the reads that wait for the same clusters. They become executable in the order of their arrival.
 type readClass struct {
-	dependency ledger.CollectionID
-	submitter  ledger.CompanyID
-	section    int
+	dependency       ledger.CollectionID
+	submitter        ledger.CompanyID
+	section          int
+	ignoresIsolation bool
 }
 
 // classResult is what a scan has learned from the gate about one class.
@@ -65,7 +67,7 @@ func (s *readScan) getLeaderTimeout() time.Duration {
 }
 
 func (s *readScan) getClassResult(read *ledger.DependencyRead) *classResult {
-	class := readClass{read.Dependency, read.Submitter, read.Section}
+	class := readClass{read.Dependency, read.Submitter, read.Section, read.IgnoresIsolation}
 	result := s.classes[class]
 	if result == nil {
 		if s.classes == nil {
@@ -107,7 +109,7 @@ func (s *readScan) findExecutableRange(read ledger.DependencyRead, result *class
 	gate := s.pool.log.GetReadGate()
 	if result.evaluationCount++; result.evaluationCount == 2 && s.pool.lag.maxHeights == nil {
 		freshRange, state := gate.FindExecutableRange(ledger.DependencyRead{
-			Dependency: read.Dependency, Submitter: read.Submitter, Section: read.Section, ArrivedAt: read.ArrivedAt,
+			Dependency: read.Dependency, Submitter: read.Submitter, Section: read.Section, ArrivedAt: read.ArrivedAt, IgnoresIsolation: read.IgnoresIsolation,
 		})
 		result.freshRange, result.hasFreshRange = freshRange, state == ledger.ReadExecutable
 	}
@@ -122,13 +124,15 @@ func (s *readScan) fixFreshHeights(read *ledger.DependencyRead, heldSince time.T
 	if len(read.FreshHeights) == len(s.pool.log.GetCommittee().Members) {
 		return
 	}
-	key := freshHeightsKey{read.Dependency, min(max(s.now.Sub(heldSince), 0), maxFreshHeightsAge).Truncate(time.Second)}
+	key := freshHeightsKey{read.Dependency, min(max(s.now.Sub(heldSince), 0), maxFreshHeightsAge).Truncate(time.Second), read.IgnoresIsolation}
 	announced := s.freshHeights[key]
 	if announced == nil {
 		if s.freshHeights == nil {
 			s.freshHeights = map[freshHeightsKey]map[ledger.CompanyID]uint64{}
 		}
-		announced = s.pool.log.GetReadGate().ListFreshHeights(read.Dependency, s.now.Add(-key.age))
+		announced = s.pool.log.GetReadGate().ListFreshHeights(ledger.DependencyRead{
+			Dependency: read.Dependency, ArrivedAt: s.now.Add(-key.age), IgnoresIsolation: read.IgnoresIsolation,
+		})
 		s.freshHeights[key] = announced
 	}
 	// Reads share these maps, so none is modified.

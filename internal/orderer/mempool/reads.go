@@ -25,12 +25,12 @@ type ReadGate interface {
 	LimitRange(dependency ledger.CollectionID, executable ledger.HeightRange, maxHeights map[ledger.CollectionID]uint64) (limited ledger.HeightRange, found bool)
 	// GetFreshHeight returns the lowest height of dependency that this voter now accepts.
 	GetFreshHeight(dependency ledger.CollectionID) uint64
-	// ListFreshHeights returns the lowest height of dependency that each member accepts, if it has announced one recently or after since.
-	ListFreshHeights(dependency ledger.CollectionID, since time.Time) map[ledger.CompanyID]uint64
+	// ListFreshHeights returns the lowest height that each member accepts for read, if it has announced one recently or since read arrived.
+	ListFreshHeights(read ledger.DependencyRead) map[ledger.CompanyID]uint64
 	// NoteOverdueRead takes a read of one of this orderer's batches, each time that the batch is overdue.
 	NoteOverdueRead(read ledger.DependencyRead, lagTimeout time.Duration)
 	// NoteOrderedRead takes such a read when the batch is delivered.
-	NoteOrderedRead(dependency ledger.CollectionID, section int)
+	NoteOrderedRead(read ledger.DependencyRead)
 }
 
 // readState is what a voter knows about the dependency reads of one batch.
@@ -163,7 +163,8 @@ func (o *outbox) noteOverdueReads(summary *ledger.BatchSummary) {
 
 func (o *outbox) noteOrderedReads(summary *ledger.BatchSummary) {
 	for _, minimum := range summary.Minimums {
-		o.log.GetReadGate().NoteOrderedRead(minimum.Collection, summary.Section)
+		gate := o.log.GetReadGate()
+		gate.NoteOrderedRead(gate.NewRead(minimum.Collection, summary))
 	}
 }
 
@@ -177,18 +178,7 @@ func (o *outbox) hasRoomForReads(batch *ledger.Batch) bool {
 	return !hasReads(&batch.BatchSummary, o.log.GetCommitted()) || !o.readUsage.hasReached(quota) || o.sentByDigest[batch.Digest] != nil
 }
 
-// ListReads returns the collections for which block has a minimum, and for each the height that was fresh when the last
-// batch with that minimum arrived. They are known once CheckBlock has checked its content.
-func (m *Mempool) ListReads(block *consensus.Block) (reads []ledger.CollectionID, arrivalHeights map[ledger.CollectionID]uint64, isKnown bool) {
-	return m.checker.reads, m.checker.arrivalHeights, m.checker.checkedBlock == block
-}
-
-func listReads(summaries []*ledger.BatchSummary) (reads []ledger.CollectionID) {
-	for _, summary := range summaries {
-		for _, minimum := range summary.Minimums {
-			reads = append(reads, minimum.Collection)
-		}
-	}
-	slices.Sort(reads)
-	return slices.Compact(reads)
+// ListReads returns a read of each collection for which block has a minimum. They are known once CheckBlock has checked its content.
+func (m *Mempool) ListReads(block *consensus.Block) (reads []ledger.BlockRead, isKnown bool) {
+	return m.checker.reads, m.checker.checkedBlock == block
 }

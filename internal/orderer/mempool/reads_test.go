@@ -29,12 +29,10 @@ func (*blockedGate) LimitRange(_ ledger.CollectionID, executable ledger.HeightRa
 	return executable, true
 }
 
-func (*blockedGate) GetFreshHeight(ledger.CollectionID) uint64 { return 0 }
-func (*blockedGate) ListFreshHeights(ledger.CollectionID, time.Time) map[ledger.CompanyID]uint64 {
-	return nil
-}
-func (*blockedGate) NoteOverdueRead(ledger.DependencyRead, time.Duration) {}
-func (*blockedGate) NoteOrderedRead(ledger.CollectionID, int)             {}
+func (*blockedGate) GetFreshHeight(ledger.CollectionID) uint64                          { return 0 }
+func (*blockedGate) ListFreshHeights(ledger.DependencyRead) map[ledger.CompanyID]uint64 { return nil }
+func (*blockedGate) NoteOverdueRead(ledger.DependencyRead, time.Duration)               {}
+func (*blockedGate) NoteOrderedRead(ledger.DependencyRead)                              {}
 
 // newVoterWithReads returns a leader that holds batchCount batches with a read of the same dependency.
 func newVoterWithReads(t *testing.T, gate *blockedGate, batchCount int) *timeoutCounter {

@@ -1,6 +1,8 @@
 package mempool
 
 import (
+	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -46,9 +48,9 @@ func (p *pool) listFreshHeights(summary *ledger.BatchSummary) (heights []uint64)
 	return heights
 }
 
-// findArrivalHeights returns, for each dependency that summaries read, the height that was fresh when the last of them arrived.
-func (p *pool) findArrivalHeights(summaries []*ledger.BatchSummary) map[ledger.CollectionID]uint64 {
-	heights := map[ledger.CollectionID]uint64{}
+// listBlockReads returns the reads of a block with summaries, in ascending order of dependency.
+func (p *pool) listBlockReads(summaries []*ledger.BatchSummary) []ledger.BlockRead {
+	reads := map[ledger.CollectionID]ledger.BlockRead{}
 	for _, summary := range summaries {
 		var arrivalHeights []uint64
 		if e := p.entryByDigest[summary.Digest]; e != nil && slices.Equal(e.Minimums, summary.Minimums) {
@@ -57,15 +59,20 @@ func (p *pool) findArrivalHeights(summaries []*ledger.BatchSummary) map[ledger.C
 			arrivalHeights = p.listFreshHeights(summary)
 		}
 		for index, minimum := range summary.Minimums {
-			heights[minimum.Collection] = max(heights[minimum.Collection], arrivalHeights[index])
+			read, found := reads[minimum.Collection]
+			reads[minimum.Collection] = ledger.BlockRead{
+				Dependency: minimum.Collection, ArrivalHeight: max(read.ArrivalHeight, arrivalHeights[index]),
+				AllowsStale: summary.AllowsStaleReads && (read.AllowsStale || !found),
+			}
 		}
 	}
-	return heights
+	return slices.SortedFunc(maps.Values(reads), func(a, b ledger.BlockRead) int { return cmp.Compare(a.Dependency, b.Dependency) })
 }
 
 // updateReadBounds sets what a child of scan.tip permits a read of e.
 func (p *pool) updateReadBounds(e *entry, read *ledger.DependencyRead, scan *readScan) {
 	isLeader, canFixBounds := scan.leader == p.Self, scan.tip.GetRules().MeasuresFreshnessAtArrival
+	read.IgnoresIsolation = ledger.IgnoresIsolation(e.AllowsStaleReads, scan.tip)
 	hasWaited := !isLeader && scan.hasElapsed(voterDelay, e.waitingSince)
 	switch {
 	case !canFixBounds:

@@ -164,7 +164,7 @@ func (a *Announcer) sendAnnouncements(tables []*progressTable, isBroadcast bool,
 		body.Announcements = append(body.Announcements, &wire.Announcement{
 			Dependency:   uint64(table.collection.ID),
 			UsableHeight: own.usableHeight, RequiredHeight: own.requiredHeight, ExchangedHeight: own.exchangedHeight,
-			FirstBackloggedHeight: own.firstBackloggedHeight, MinFreshHeight: own.minFreshHeight,
+			FirstBackloggedHeight: own.firstBackloggedHeight, MinFreshHeight: own.minFreshHeight, DeferralHeight: own.deferralHeight,
 		})
 	}
 	sendBody := func(body *wire.Announcements, to []ledger.NodeID) {
@@ -282,7 +282,8 @@ func (a *Announcer) HandleAnnouncements(from ledger.NodeID, message *wire.Announ
 		if table := a.findSharedTable(received.GetDependency(), from); table != nil && !slices.Contains(updated, table) {
 			table.setAnnouncement(from, announcement{
 				usableHeight: received.UsableHeight, requiredHeight: received.RequiredHeight, exchangedHeight: received.ExchangedHeight,
-				firstBackloggedHeight: received.FirstBackloggedHeight, minFreshHeight: received.MinFreshHeight, receivedAt: a.env.Now(),
+				firstBackloggedHeight: received.FirstBackloggedHeight, minFreshHeight: received.MinFreshHeight,
+				deferralHeight: received.DeferralHeight, receivedAt: a.env.Now(),
 			}, message.IsBroadcast)
 			updated = append(updated, table)
 		}

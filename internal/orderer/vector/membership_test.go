@@ -56,7 +56,7 @@ func TestEntryOfAnUnrelatedCollectionIsNotCopied(t *testing.T) {
 		child := newHeader(privateID, 1, parent.Dependencies)
 		if canRead := frontiers.ChooseVector(&child.Header, parent, nil, ledger.ReadRanges{ordersID: {High: 4}}); canRead != (format == ledger.Format4) {
 			t.Errorf("ChooseVector returns %v in format %d", canRead, format)
-		} else if err := frontiers.CheckVector(child, parent, []ledger.CollectionID{ordersID}, nil, time.Time{}); canRead && (err != nil || !slices.Equal(child.DependencyHeights, []uint64{4, 0})) {
+		} else if err := frontiers.CheckVector(child, parent, []ledger.BlockRead{{Dependency: ordersID}}, time.Time{}); canRead && (err != nil || !slices.Equal(child.DependencyHeights, []uint64{4, 0})) {
 			t.Errorf("the vector is %v with the error %v, expected a valid [4 0]", child.DependencyHeights, err)
 		}
 	}

@@ -18,7 +18,16 @@ type announcement struct {
 	// firstBackloggedHeight is zero unless the sender's executors are backlogged.
 	firstBackloggedHeight uint64
 	minFreshHeight        uint64
+	deferralHeight        uint64
 	receivedAt            time.Time
+}
+
+// getLowestHeight returns the lowest height at which the sender will soon vote for read.
+func (a *announcement) getLowestHeight(read *ledger.DependencyRead) uint64 {
+	if read.IgnoresIsolation {
+		return a.requiredHeight
+	}
+	return max(a.requiredHeight, a.deferralHeight)
 }
 
 type clusterProgress struct {
@@ -154,7 +163,7 @@ func (t *progressTable) updateOwnAnnouncement(now time.Time, isBroadcast bool) a
 	exchangedHeight := max(t.broadcasts.clusters[t.self.Cluster().Shard].exchangedHeight, answeredHeight)
 	own := announcement{
 		usableHeight: t.usable.Height, exchangedHeight: exchangedHeight, minFreshHeight: t.log.GetIsolationHeight(), receivedAt: now,
-		requiredHeight: max(t.getRequiredHeight(now.Add(-requiredAge)), t.log.GetMinFreshHeight(now.Add(-requiredAge))),
+		requiredHeight: t.getRequiredHeight(now.Add(-requiredAge)), deferralHeight: t.log.GetMinFreshHeight(now.Add(-requiredAge)),
 	}
 	if lag, isOverdue := t.log.MeasureExecutionLag(); isOverdue {
 		own.firstBackloggedHeight = answeredHeight + 1
@@ -170,19 +179,19 @@ func (t *progressTable) getOwnAnnouncement() announcement {
 	return t.getCluster(t.self.Cluster()).announcements[t.self.Index()]
 }
 
-// findAcceptedRange returns the heights that 2f+1 voters of seat hold, and accept as fresh. It may be empty.
+// findAcceptedRange returns the heights that 2f+1 voters of seat hold, and accept as fresh for read. It may be empty.
 //
 // Voters that wait for a core answer at different times, so that 2f+1 announcements may never be within announcementLifetime.
-// The latest 2f+1 then count, if they were received since waitingSince and within maxAnnouncementAge.
-func (t *progressTable) findAcceptedRange(seat ledger.ClusterID, waitingSince, now time.Time) (accepted ledger.HeightRange, isKnown bool) {
+// The latest 2f+1 then count, if they were received since read arrived, and within maxAnnouncementAge.
+func (t *progressTable) findAcceptedRange(seat ledger.ClusterID, read *ledger.DependencyRead, now time.Time) (accepted ledger.HeightRange, isKnown bool) {
 	cluster, lifetime := t.getCluster(seat), announcementLifetime
-	if observedAt := cluster.findObservationTime(t.parameters.OrdererFaults); !observedAt.Before(waitingSince) {
+	if observedAt := cluster.findObservationTime(t.parameters.OrdererFaults); !observedAt.Before(read.ArrivedAt) {
 		lifetime = max(lifetime, min(now.Sub(observedAt), maxAnnouncementAge)+time.Nanosecond)
 	}
 	usableHeights, requiredHeights := new(heightBuffer)[:0], new(heightBuffer)[:0]
 	for _, each := range cluster.announcements {
 		if timing.GetRemaining(lifetime, each.receivedAt, now) > 0 {
-			usableHeights, requiredHeights = append(usableHeights, each.usableHeight), append(requiredHeights, each.requiredHeight)
+			usableHeights, requiredHeights = append(usableHeights, each.usableHeight), append(requiredHeights, each.getLowestHeight(read))
 		}
 	}
 	voteCount := 2*t.parameters.OrdererFaults + 1

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"time"
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
@@ -45,8 +44,12 @@ func NewReadGate(announcer *Announcer, collection *ledger.Collection, log Reader
 func (g *ReadGate) NewRead(dependency ledger.CollectionID, batch *ledger.BatchSummary) ledger.DependencyRead {
 	return ledger.DependencyRead{
 		Dependency: dependency, Submitter: batch.Origin.Cluster().Company, Section: batch.Section,
-		MinHeight: g.frontiers.getUsable(dependency).Height, ArrivedAt: g.env.Now(),
+		MinHeight: g.frontiers.getUsable(dependency).Height, ArrivedAt: g.env.Now(), IgnoresIsolation: g.ignoresIsolation(batch.AllowsStaleReads),
 	}
+}
+
+func (g *ReadGate) ignoresIsolation(allowsStaleReads bool) bool {
+	return ledger.IgnoresIsolation(allowsStaleReads, g.frontiers[g.collection.ID].log.GetDelivered())
 }
 
 // FindExecutableRange returns the heights at which read is fresh and executable for a quorum of members that includes
@@ -85,15 +88,15 @@ func (g *ReadGate) GetFreshHeight(dependency ledger.CollectionID) uint64 {
 	return g.frontiers.GetFreshHeight(dependency, g.env.Now())
 }
 
-// ListFreshHeights returns the lowest height of dependency that each member accepts, if it has announced one recently or after since.
-func (g *ReadGate) ListFreshHeights(dependency ledger.CollectionID, since time.Time) map[ledger.CompanyID]uint64 {
-	heights, table := map[ledger.CompanyID]uint64{}, g.findTable(dependency)
+// ListFreshHeights returns the lowest height that each member accepts for read, if it has announced one recently or since read arrived.
+func (g *ReadGate) ListFreshHeights(read ledger.DependencyRead) map[ledger.CompanyID]uint64 {
+	heights, table := map[ledger.CompanyID]uint64{}, g.findTable(read.Dependency)
 	if table == nil {
 		return heights
 	}
 	table.updateOwnAnnouncement(g.env.Now(), false)
 	for _, company := range g.log.GetCommittee().Members {
-		if accepted, isKnown := g.findAcceptedRange(table, company, since); isKnown && accepted.Low < math.MaxUint64 {
+		if accepted, isKnown := g.findAcceptedRange(table, company, &read); isKnown && accepted.Low < math.MaxUint64 {
 			heights[company] = accepted.Low
 		}
 	}
@@ -131,7 +134,7 @@ func (g *ReadGate) evaluateRead(read ledger.DependencyRead, allowsLookahead bool
 		table.addWaitingGate(g)
 		return ledger.HeightRange{}, new(g.self.Cluster())
 	}
-	requestedHeight := max(read.MinHeight, min(own.requiredHeight, own.usableHeight), g.findJoinHeight(table))
+	requestedHeight := max(read.MinHeight, min(own.getLowestHeight(&read), own.usableHeight), g.findJoinHeight(table))
 	for _, company := range g.log.GetCommittee().Members {
 		g.requestAnnouncements(g.collection, table, company, requestedHeight, allowsLookahead)
 	}
@@ -190,10 +193,10 @@ func (g *ReadGate) canNameUsableBlock(table *progressTable) bool {
 }
 
 // findAcceptedRange returns the heights that both this orderer and company's voters hold, and now accept as fresh.
-func (g *ReadGate) findAcceptedRange(table *progressTable, company ledger.CompanyID, waitingSince time.Time) (accepted memberRange, isKnown bool) {
+func (g *ReadGate) findAcceptedRange(table *progressTable, company ledger.CompanyID, read *ledger.DependencyRead) (accepted memberRange, isKnown bool) {
 	own, seat := table.getOwnAnnouncement(), g.log.GetCommittee().GetCluster(company)
-	accepted.HeightRange, isKnown = table.findAcceptedRange(seat, waitingSince, g.env.Now())
-	accepted.Low, accepted.limiter = max(accepted.Low, own.requiredHeight), seat
+	accepted.HeightRange, isKnown = table.findAcceptedRange(seat, read, g.env.Now())
+	accepted.Low, accepted.limiter = max(accepted.Low, own.getLowestHeight(read)), seat
 	if own.usableHeight <= accepted.High {
 		accepted.High, accepted.limiter = own.usableHeight, g.self.Cluster()
 	}
@@ -203,7 +206,7 @@ func (g *ReadGate) findAcceptedRange(table *progressTable, company ledger.Compan
 // findMemberRange returns the heights at which company's voters accept read, and its shards can execute it.
 // With isLate, it disregards the shards whose steady lag keeps them below every such height.
 func (g *ReadGate) findMemberRange(table *progressTable, company ledger.CompanyID, read ledger.DependencyRead, isLate bool) memberRange {
-	limits, isKnown := g.findAcceptedRange(table, company, read.ArrivedAt)
+	limits, isKnown := g.findAcceptedRange(table, company, &read)
 	if !isKnown {
 		return memberRange{ledger.HeightRange{Low: 1}, g.log.GetCommittee().GetCluster(company)}
 	}
@@ -211,7 +214,10 @@ func (g *ReadGate) findMemberRange(table *progressTable, company ledger.CompanyI
 	if fixedHeight, isFixed := read.FreshHeights[company]; isFixed {
 		freshHeight = min(freshHeight, max(fixedHeight, read.ParentHeight))
 	}
-	limits.Low = max(freshHeight, read.MinHeight, g.findJoinHeight(table), table.log.GetMinFreshHeight(g.env.Now().Add(-requiredAge)))
+	limits.Low = max(freshHeight, read.MinHeight, g.findJoinHeight(table))
+	if !read.IgnoresIsolation {
+		limits.Low = max(limits.Low, table.getOwnAnnouncement().deferralHeight)
+	}
 	isLate = isLate && table.willExecute(company, limits.Low, g.env.Now())
 	for shard := range g.directory.ShardCount {
 		cluster := ledger.ClusterID{Company: company, Shard: shard}

@@ -97,12 +97,10 @@ func (b *vectorBuilder) setEntry(index int, height uint64) {
 	}
 }
 
-// CheckVector verifies that a monotonic vector is committed, held by this company and closed. reads are the
+// CheckVector verifies that a monotonic vector is committed, held by this company and closed. reads has the
 // collections for which the block's batches have a minimum. Their entries must be fresh, and the others no
-// higher than closure requires. A height in arrivalHeights is fresh too: it was so when the last batch with that read arrived.
-func (all Frontiers) CheckVector(
-	header, parent *ledger.Header, reads []ledger.CollectionID, arrivalHeights map[ledger.CollectionID]uint64, receivedAt time.Time,
-) error {
+// higher than closure requires.
+func (all Frontiers) CheckVector(header, parent *ledger.Header, reads []ledger.BlockRead, receivedAt time.Time) error {
 	if !header.GetRules().AdvancesOnlyReadDependencies {
 		return all.checkFormat2Vector(header, parent, receivedAt)
 	}
@@ -110,10 +108,11 @@ func (all Frontiers) CheckVector(
 		return fmt.Errorf("vector of block %d or of its parent is unknown", header.Height)
 	}
 	var deferral error
-	for _, id := range reads {
+	for _, read := range reads {
+		id := read.Dependency
 		freshHeight := all.GetFreshHeight(id, receivedAt)
-		if arrivalHeight, found := arrivalHeights[id]; found && header.GetRules().MeasuresFreshnessAtArrival {
-			freshHeight = min(freshHeight, arrivalHeight)
+		if header.GetRules().MeasuresFreshnessAtArrival {
+			freshHeight = min(freshHeight, read.ArrivalHeight)
 		}
 		switch index, found := header.FindDependency(id); {
 		case !found:
@@ -126,6 +125,7 @@ func (all Frontiers) CheckVector(
 			return fmt.Errorf("block %d reads %s, which is closed to its members", header.Height, all[id].collection.Name)
 		case header.DependencyHeights[index] < max(freshHeight, all[id].findJoinHeight(all.listMembers(header))):
 			return fmt.Errorf("block %d reads a stale position of %s", header.Height, all[id].collection.Name)
+		case ledger.IgnoresIsolation(read.AllowsStale, parent):
 		case header.DependencyHeights[index] < all[id].log.GetMinFreshHeight(receivedAt.Add(-FreshnessBound)):
 			deferral = consensus.ErrDeferred // An honest leader may not know of this company's isolation yet.
 		}
@@ -137,7 +137,8 @@ func (all Frontiers) CheckVector(
 	for index, id := range header.Dependencies {
 		height := header.DependencyHeights[index]
 		isRaised := height > 0 && (index >= len(parent.Dependencies) || height > parent.DependencyHeights[index])
-		if isRaised && !slices.Contains(reads, id) && !isNamedByAny(namedHeaders, id, height) {
+		isRead := func(read ledger.BlockRead) bool { return read.Dependency == id }
+		if isRaised && !slices.ContainsFunc(reads, isRead) && !isNamedByAny(namedHeaders, id, height) {
 			return fmt.Errorf("block %d raises its position of %s, which neither a read nor closure requires", header.Height, all[id].collection.Name)
 		}
 	}

@@ -37,9 +37,9 @@ type stallProbe struct {
 	hasSlowVoters bool
 }
 
-func (g *ReadGate) findProbe(dependency ledger.CollectionID, section int) *stallProbe {
+func (g *ReadGate) findProbe(read ledger.DependencyRead) *stallProbe {
 	for _, probe := range g.probes {
-		if probe.read.Dependency == dependency && probe.read.Section == section {
+		if probe.read.Dependency == read.Dependency && probe.read.Section == read.Section && probe.read.IgnoresIsolation == read.IgnoresIsolation {
 			return probe
 		}
 	}
@@ -50,7 +50,7 @@ func (g *ReadGate) findProbe(dependency ledger.CollectionID, section int) *stall
 // lagTimeout is the longest time for which voters keep a read that waits for a lagging cluster.
 func (g *ReadGate) NoteOverdueRead(read ledger.DependencyRead, lagTimeout time.Duration) {
 	g.removeExpiredProbes()
-	if probe, now := g.findProbe(read.Dependency, read.Section), g.env.Now(); probe != nil {
+	if probe, now := g.findProbe(read), g.env.Now(); probe != nil {
 		probe.usedAt = now
 	} else {
 		g.probes = append(g.probes, &stallProbe{
@@ -61,8 +61,8 @@ func (g *ReadGate) NoteOverdueRead(read ledger.DependencyRead, lagTimeout time.D
 }
 
 // NoteOrderedRead takes a read of one of this orderer's batches, when the batch is delivered.
-func (g *ReadGate) NoteOrderedRead(dependency ledger.CollectionID, section int) {
-	if probe := g.findProbe(dependency, section); probe != nil {
+func (g *ReadGate) NoteOrderedRead(read ledger.DependencyRead) {
+	if probe := g.findProbe(read); probe != nil {
 		probe.orderedAt = g.env.Now()
 	}
 }
@@ -110,8 +110,8 @@ func (g *ReadGate) isSlowSeat(cluster ledger.ClusterID, read ledger.DependencyRe
 }
 
 // FindStall reports whether this orderer's reads of dependency in section have stalled, and since when.
-func (g *ReadGate) FindStall(dependency ledger.CollectionID, section int) (since time.Time, isStalled bool) {
-	probe := g.findProbe(dependency, section)
+func (g *ReadGate) FindStall(dependency ledger.CollectionID, section int, allowsStaleReads bool) (since time.Time, isStalled bool) {
+	probe := g.findProbe(ledger.DependencyRead{Dependency: dependency, Section: section, IgnoresIsolation: g.ignoresIsolation(allowsStaleReads)})
 	if probe == nil {
 		return time.Time{}, false
 	}

@@ -28,17 +28,72 @@ func (s *scenario) isolateCompany(shared *ledger.Collection, shard int) *sim.Tra
 // Company a reaches no other member, and cannot learn that b has a later receipt. With two shards, another cluster votes on its private collection.
 func TestIsolatedMemberReadsNoStalePosition(t *testing.T) {
 	for shardCount := 1; shardCount <= 2; shardCount++ {
-		for _, format := range []ledger.Format{ledger.Format3, ledger.Format4} {
-			for _, restartsCompany := range []bool{false, true} {
-				t.Run(fmt.Sprintf("shards=%d format=%d restart=%v", shardCount, format, restartsCompany), func(t *testing.T) {
-					t.Parallel()
-					topology := sim.NewTopology(shardCount, 1, 0, 0, "a+b+c+d", "a")
-					topology.Format = format
-					runSeed(t, 0, topology, func(s *scenario) { s.checkReadDuringIsolation(restartsCompany) })
-				})
-			}
+		for _, restartsCompany := range []bool{false, true} {
+			t.Run(fmt.Sprintf("shards=%d restart=%v", shardCount, restartsCompany), func(t *testing.T) {
+				t.Parallel()
+				runSeed(t, 0, sim.NewTopology(shardCount, 1, 0, 0, "a+b+c+d", "a"), func(s *scenario) { s.checkReadDuringIsolation(restartsCompany) })
+			})
 		}
 	}
+}
+
+// submitStaleRead is submitShardRead for company 1, with a submission that allows stale reads.
+func (s *scenario) submitStaleRead(collection, source *ledger.Collection, shard int) *sim.Transaction {
+	client := s.getClient(1)
+	client.AllowsStaleReads = true
+	defer func() { client.AllowsStaleReads = false }()
+	return s.submitShardRead(1, collection, source, shard)
+}
+
+// requireOwnPosition requires that read takes no longer than without a fault, and sees exactly the write before missed.
+func (s *scenario) requireOwnPosition(read, missed *sim.Transaction) {
+	s.t.Helper()
+	latency := s.awaitReceipt(read)
+	s.requireTrue(latency <= maxFaultFreeLatency, "the read took %v", latency)
+	position := *read.Entry.SourcePosition
+	s.requireTrue(position > 0 && position < missed.Receipt.Position, "the read has position %d, expected the one before %d", position, missed.Receipt.Position)
+}
+
+// Of two shards, one has its batches in a remote section, so that the voters see only their summaries.
+func TestReadThatAllowsStaleDataPassesWaitingRead(t *testing.T) {
+	t.Parallel()
+	runSeed(t, 0, sim.NewTopology(2, 1, 0, 0, "a+b+c+d", "a"), func(s *scenario) {
+		shared, private := s.FindCollection("a+b+c+d"), s.FindCollection("a")
+		s.startNodes()
+		write := s.isolateCompany(shared, 0)
+		s.runFor(time.Second)
+		complaintCount := s.countComplaints(private)
+		waiting := []*sim.Transaction{s.submitShardRead(1, private, shared, 0), s.submitShardRead(1, private, shared, 1)}
+		// The first rounds precede the origins' rejections of the waiting reads.
+		for round := range 24 {
+			s.requireOwnPosition(s.submitStaleRead(private, shared, round%2), write)
+			s.runFor(250 * time.Millisecond)
+		}
+		s.requireTrue(waiting[0].Receipt == nil && waiting[1].Receipt == nil, "a read that allows no stale data has a receipt")
+		s.requireTrue(*complaintCount == 0, "%d complaints about the leader", *complaintCount)
+		s.Network.Heal()
+		for _, read := range waiting {
+			s.requireReadSeesWrite(read, write)
+		}
+	})
+}
+
+// No submission of format 3 can choose, and programs for v0.3.0 rely on reads that succeed during an outage.
+func TestIsolatedMemberReadsItsOwnPositionInFormat3(t *testing.T) {
+	t.Parallel()
+	topology := sim.NewTopology(2, 1, 0, 0, "a+b+c+d", "a")
+	topology.Format = ledger.Format3
+	runSeed(t, 0, topology, func(s *scenario) {
+		shared, private := s.FindCollection("a+b+c+d"), s.FindCollection("a")
+		s.startNodes()
+		write := s.isolateCompany(shared, 0)
+		s.runFor(time.Second)
+		for shard := range 2 {
+			s.requireOwnPosition(s.submitShardRead(1, private, shared, shard), write)
+			s.requireOwnPosition(s.submitStaleRead(private, shared, shard), write)
+		}
+		s.Network.Heal()
+	})
 }
 
 func (s *scenario) checkReadDuringIsolation(restartsCompany bool) {
@@ -70,7 +125,7 @@ func TestVotersOfIsolatedMemberAcceptNoStaleRead(t *testing.T) {
 		s.startNodes()
 		z.OnReceive = func(_ ledger.NodeID, message *wire.Message) bool {
 			for _, each := range message.GetAnnouncements().GetAnnouncements() {
-				each.RequiredHeight = 0
+				each.DeferralHeight = 0
 			}
 			return true
 		}

@@ -1,6 +1,6 @@
 # A shard with a constant lag starves dependency reads
 
-**Fixed for a lag of up to 50 s, and in format 3 of up to 5 s.** Found while looking for the cause of [the collapse under `dependency-reads`](../../separate-machines-latency.md#open-problems), by a model-written review and in the simulator.
+**Fixed for a lag of up to 50 s, and in format 3 of up to 5 s.** [Longer lags](#a-lag-above-50-s) are fixed in part. Found while looking for the cause of [the collapse under `dependency-reads`](../../separate-machines-latency.md#open-problems), by a model-written review and in the simulator.
 
 **Symptom.** A shard gets every block of a dependency, but late. Its reads then wait until the writes to that dependency end. One run of each delay, with a write every 100 ms for 10 s after the read:
 
@@ -81,3 +81,23 @@ While a cluster that lags by 5 to 50 s has reads, all of that collection's reads
 **Tests.** `TestReadWaitsForLagOfShardAndDelaysNoWrite`, `TestLaggingShardExecutesReadLate`, `TestReadWaitsForLagOfMember`, `TestShardThatStopsReceivingDependencyGetsNoLateRead`,
 `TestReadMustBeFreshAtArrivalOfEveryBatch`, `TestUrgentBatchComputesTimeoutOncePerScan`, `TestReadsOfOtherShardsDoNotStarveShardWithLongLag`,
 `TestClosureOfOtherReadsDoesNotStarveShardWithLongLag` and `TestReadOfLaggingShardOutlivesBlocksOfBusyCollection`.
+
+## A lag above 50 s
+
+The limit was in fact 30 s for the SDK, which [discarded later answers](../overload/late-answers-are-discarded.md). That is fixed.
+
+**Fixed for a submission that only reads,** while no other read raises the entry. The SDK signs it for five minutes, and voters keep its batch for as long. The batch still expires after 1,024 blocks.
+In the simulator, such a read is answered within 10 s after a lag of 70 s, and the shard's writes take no longer than without a fault.
+
+**No fix exists for a transaction that also writes, at a lag L above a minute.** Three promises exclude each other:
+
+1. A copy expires one minute after it was signed, on which the answer "not found" relies. It must therefore be ordered within a minute of its arrival.
+2. Its position is at most 1 s older than its arrival. Voters enforce that against modified clients, and cannot tell an encrypted retry from a new transaction, so each copy has its own bound.
+3. A dependency delays only the transactions that read it. The shard reaches that position only after L, so it would execute the copy, and every later block, at least L less a minute late.
+
+**Nor can other shards' reads wait that long.** Entries never decrease, so a lagging shard's read delays no later block only if every other read of that dependency waits with it.
+Those that write would then expire by the first promise, and one lagging cluster would starve the reads of all members. The leader therefore withholds reads only for a lag of up to 50 s.
+
+**Not attempted.** A longer block interval would let a read-only batch outlive a longer lag in a busy collection, but would delay each write by over 300 ms, also when another read makes that useless.
+
+**Tests.** `TestReadWaitsForLagOfOverOneMinute`, `TestOnlyDependencyReadWithoutWriteOutlivesOneMinute`, and `TestKnownBugLongLagStarvesReads` for the boundary.

@@ -13,7 +13,7 @@ and respects its minimum. A cluster that had lost only its own company's seat di
 - A cluster without its seat derives it from its standby's fetch, which now runs for any shared collection.
 - After the isolation it is the height that the dependency has reached. A flag would release the waiting reads at the old height, before the missed blocks arrive.
 
-It is a rule for voting, so it applies to format 3 too. Orderers of v0.3.0 do not get the seat's broadcast.
+The first version also applied to format 3, and had no exemption. That [broke the example's override](isolation-blocks-override.md), so the wait is now a rule of format 4.
 
 **Gaps of the first attempt,** found by a model-run test and a model-written review. A follower took the bound that 2f+1 orderers of its seat had last broadcast, and zero without one.
 It therefore read old positions for about 3 s after a start beside a silent seat, and without limit if two of the seat's four orderers were stopped. It now needs f+1 connected orderers that show a height
