@@ -67,3 +67,13 @@ func TestAuditThroughAHeightAsksEveryOrderer(t *testing.T) {
 		t.Errorf("the findings are %q and the error %v, expected the last orderer's other block", findings, err)
 	}
 }
+
+func TestFilesFromBeforeARetentionAccuseNoOrderer(t *testing.T) {
+	f := newFixture(t, func(string, int, *wire.Header) {})
+	if result, err := f.verifyPages(0, f.servePages([4]int{40, 40, 40, 40})); !errors.Is(err, errUnknownRetention) || len(result.Findings) > 0 {
+		t.Errorf("the findings are %q and the error %v, expected only a request for new files", result.Findings, err)
+	}
+	if result, err := f.verifyPages(0, f.servePages([4]int{40, 1, 1, 1})); err != nil || len(result.Findings) != 1 {
+		t.Errorf("the findings are %q and the error %v, expected the one orderer that lacks blocks", result.Findings, err)
+	}
+}

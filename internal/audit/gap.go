@@ -12,20 +12,27 @@ import (
 // errLongerGap makes the audit read from another orderer, and is no evidence against this one.
 var errLongerGap = errors.New("other orderers have deleted fewer blocks")
 
+// errUnknownRetention means that an honest orderer has deleted blocks, although the directory has no retention.
+var errUnknownRetention = errors.New("the orderers have deleted blocks under a retention which the operator's files lack")
+
 // checkPrunedGap accepts that the blocks between parent and header are missing, if the retention can have deleted them.
 // A certificate of the current epoch puts header on the log, once it or a descendant is finalized.
 //
 // The auditor's clock can prove that, but not refute it: log time runs ahead after a clock error, and a page starts at a
 // self-contained header, which may be much later than the last deleted one. f+1 orderers with the gap include an honest one.
 func (c *chain) checkPrunedGap(ctx context.Context, header, parent *ledger.Header) error {
-	if retention := time.Duration(c.collection.LogRetention.GetShortestSeconds()) * time.Second; retention > 0 && header.HasVector() {
-		if -header.GetClockOffset(time.Now().Add(c.clockOffset)) >= retention-ledger.MaxClockError {
+	if header.HasVector() {
+		retention := time.Duration(c.collection.LogRetention.GetShortestSeconds()) * time.Second
+		if retention > 0 && -header.GetClockOffset(time.Now().Add(c.clockOffset)) >= retention-ledger.MaxClockError {
 			return nil
 		}
 		switch gapCount, wholeGapCount := c.countOrderersWithGap(ctx, header, parent); {
+		case gapCount <= c.directory.OrdererFaults:
+		case retention == 0:
+			return errUnknownRetention
 		case wholeGapCount > c.directory.OrdererFaults:
 			return nil
-		case gapCount > c.directory.OrdererFaults:
+		default:
 			return errLongerGap
 		}
 	}
