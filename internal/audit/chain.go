@@ -60,12 +60,13 @@ func (c *chain) resetOrderers() {
 func (c *chain) advance(ctx context.Context) bool {
 	for c.finalizedCount == 0 && len(c.orderers) > 0 && ctx.Err() == nil {
 		hasMore, err := c.readPage(ctx, c.orderers[0])
-		if errors.Is(err, consensus.ErrUnknownTier) || err != nil && !c.collection.KnowsMembers(c.getLastVerified()) {
+		switch {
+		case errors.Is(err, consensus.ErrUnknownTier) || err != nil && !c.collection.KnowsMembers(c.getLastVerified()):
 			c.outdatedErr = fmt.Errorf("%s has a block of %s that follows a change of members which the operator's files lack; issue them again with \"cordon operator issue\"",
 				c.directory.FormatNodeName(c.orderers[0]), c.collection.Name)
-		} else if errors.Is(err, errUnknownRetention) {
+		case errors.Is(err, errUnknownRetention):
 			c.outdatedErr = fmt.Errorf("%s: %w; issue them again with \"cordon operator issue\"", c.collection.Name, errUnknownRetention)
-		} else if err != nil && !errors.Is(err, errLongerGap) {
+		case err != nil && !errors.Is(err, errLongerGap):
 			c.addFinding(c.orderers[0], c.collection, err)
 		}
 		if !hasMore {
