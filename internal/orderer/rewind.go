@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
@@ -22,12 +23,14 @@ func CheckRestorePlan(store kv.Store, directory *ledger.Directory, self ledger.N
 	if plan.MinHeight == 0 && plan.MaxStoredHeight == nil {
 		return nil
 	}
-	report, err := ReportCollection(store, directory, self, directory.FindCollection(ledger.CollectionID(plan.Collection)))
-	switch {
-	case err != nil:
+	collection := directory.FindCollection(ledger.CollectionID(plan.Collection))
+	report, err := ReportCollection(store, directory, self, collection)
+	if err != nil {
 		return err
-	case report.Height < plan.MinHeight:
-		return fmt.Errorf("the store ends at block %d, expected at least %d", report.Height, plan.MinHeight)
+	}
+	switch height := min(report.Height, findMaxKeptHeight(collection, report.Position)); {
+	case height < plan.MinHeight:
+		return fmt.Errorf("the store ends at block %d, expected at least %d", height, plan.MinHeight)
 	case plan.MaxStoredHeight != nil && (report.StoredHeight > *plan.MaxStoredHeight || !report.HasVotes):
 		return errors.New("the orderer has run or lost its votes since \"cordon node report\"")
 	}
@@ -56,30 +59,42 @@ func ApplyRestorePlan(store kv.Store, directory *ledger.Directory, self ledger.N
 	return errors.Join(store.Apply(&r.batch), store.Sync())
 }
 
-// deleteAbandonedBlocks covers the restart of an earlier plan, which this one has replaced before the orderer ran.
-// The orderer then fetches that restart like an ordinary block. Others may have voted since, so it gets no new voting record.
-func (r *rewinder) deleteAbandonedBlocks() error {
-	committedHeight, err := r.readLastHeight(keyCommit)
-	if err != nil || len(r.collection.Restarts) == 0 {
-		return err
+// findMaxKeptHeight returns the last height that no restart has abandoned in a log which ends at position, or math.MaxUint64.
+func findMaxKeptHeight(collection *ledger.Collection, position uint64) uint64 {
+	if restart := collection.Restarts.FindFirstAfter(position); restart != nil {
+		return restart.Height
+	}
+	return math.MaxUint64
+}
+
+// readHeightLimits returns the store's committed height, and findMaxKeptHeight for that block.
+func (r *rewinder) readHeightLimits() (committedHeight, maxKeptHeight uint64, err error) {
+	if committedHeight, err = r.readLastHeight(keyCommit); err != nil || len(r.collection.Restarts) == 0 {
+		return committedHeight, math.MaxUint64, err
 	}
 	tip, err := recordReader{r.source, r.parameters, r.collection.CopyWithoutRestarts()}.readHeader(committedHeight)
 	if err != nil {
+		return 0, 0, err
+	}
+	return committedHeight, findMaxKeptHeight(r.collection, tip.GetLastPosition()), nil
+}
+
+// deleteAbandonedBlocks covers the restart of an earlier plan, which this one has replaced before the orderer ran.
+// The orderer then fetches that restart like an ordinary block. Others may have voted since, so it gets no new voting record.
+func (r *rewinder) deleteAbandonedBlocks() error {
+	committedHeight, maxKeptHeight, err := r.readHeightLimits()
+	if err != nil || maxKeptHeight == math.MaxUint64 {
 		return err
 	}
-	restart := r.collection.Restarts.FindFirstAfter(tip.GetLastPosition())
-	if restart == nil {
-		return nil
-	}
 	hasAbandonedBlock := false
-	err = r.scanRecords(keyBlock, binary.BigEndian.AppendUint64(nil, restart.Height+1), func(kv.Entry) (bool, error) {
+	err = r.scanRecords(keyBlock, binary.BigEndian.AppendUint64(nil, maxKeptHeight+1), func(kv.Entry) (bool, error) {
 		hasAbandonedBlock = true
 		return false, nil
 	})
 	if err != nil || !hasAbandonedBlock {
 		return err
 	}
-	kept, err := r.readHeader(min(committedHeight, restart.Height))
+	kept, err := r.readHeader(min(committedHeight, maxKeptHeight))
 	if err != nil {
 		return err
 	}
@@ -93,11 +108,11 @@ func (r *rewinder) restartLog(self ledger.NodeID, block *wire.Block) error {
 	if err != nil || !header.IsRestart() || !header.EndsEpoch() {
 		return errors.Join(errors.New("the plan's block is no restart of this log"), err)
 	}
-	committedHeight, err := r.readLastHeight(keyCommit)
+	committedHeight, maxKeptHeight, err := r.readHeightLimits()
 	if err != nil {
 		return err
 	}
-	kept, err := r.readHeader(min(committedHeight, header.Height-1))
+	kept, err := r.readHeader(min(committedHeight, maxKeptHeight, header.Height-1))
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,8 @@
 
 **Fix.** Every plan deletes the blocks that a restart in the configuration has abandoned. The orderer keeps its voting record, and fetches the restart's block from its cluster.
 
+**Failed attempt.** The first fix covered only a plan without a restart. A model-run test with two restarts found the other case, and that the plan's check counted abandoned blocks.
+
 **Cost.** None.
 
-**Test.** `TestPlanWithoutRestartDeletesBlocksThatAnEarlierOneAbandoned`.
+**Test.** `TestPlanDeletesBlocksThatAnEarlierOneAbandoned`.
