@@ -22,16 +22,9 @@ func newMembershipCommand(
 	clientOptions := clientcli.Options{Timeout: time.Minute}
 	command = newDirectoryCommand(use, summary, func(directory *company.Directory) (string, error) {
 		plan, err := approve(directory, *options)
-		if err == nil && clientOptions.ProfilePath != "" {
-			dependencies, readers := []string{options.Collection}, plan.Dependents
-			if options.AddedMember != "" {
-				dependencies, readers = plan.LostDependencies, dependencies
-			}
-			for _, dependency := range dependencies {
-				err = errors.Join(err, clientcli.ListDependentContracts(command.Context(), command.OutOrStdout(), clientOptions, dependency, readers))
-			}
-			if options.AddedMember == "" {
-				err = errors.Join(err, clientcli.ReportOpenMessageCount(command.Context(), command.OutOrStdout(), clientOptions, options.Collection))
+		for _, each := range append([]company.MembershipPlan{plan}, plan.OtherPlans...) {
+			if err == nil && clientOptions.ProfilePath != "" {
+				err = reportAffectedContracts(command, clientOptions, each, options.AddedMember != "")
 			}
 		}
 		return formatMembershipPlan(plan, *options), err
@@ -42,6 +35,21 @@ func newMembershipCommand(
 	command.Flags().StringVar(&clientOptions.ProfilePath, "profile", "", "client profile `file`, with which --check finds the affected contracts")
 	markFlagPrerequisite(command, "profile", "check")
 	return command
+}
+
+// reportAffectedContracts prints the contract lines whose reads will fail, and the open messages of a collection that loses members.
+func reportAffectedContracts(command *cobra.Command, options clientcli.Options, plan company.MembershipPlan, isAddition bool) (err error) {
+	dependencies, readers := []string{plan.Collection}, plan.Dependents
+	if isAddition {
+		dependencies, readers = plan.LostDependencies, dependencies
+	}
+	for _, dependency := range dependencies {
+		err = errors.Join(err, clientcli.ListDependentContracts(command.Context(), command.OutOrStdout(), options, dependency, readers))
+	}
+	if !isAddition {
+		err = errors.Join(err, clientcli.ReportOpenMessageCount(command.Context(), command.OutOrStdout(), options, plan.Collection))
+	}
+	return err
 }
 
 func newCloseCommand() *cobra.Command {
@@ -67,8 +75,10 @@ func newChangeMembersCommand() *cobra.Command {
 
 func formatMembershipPlan(plan company.MembershipPlan, options company.MembershipOptions) string {
 	var text strings.Builder
-	if len(plan.Dependents) > 0 {
-		fmt.Fprintf(&text, "These collections will no longer read %s: %s\n", options.Collection, strings.Join(plan.Dependents, ", "))
+	for _, each := range append([]company.MembershipPlan{plan}, plan.OtherPlans...) {
+		if len(each.Dependents) > 0 {
+			fmt.Fprintf(&text, "These collections will no longer read %s: %s\n", each.Collection, strings.Join(each.Dependents, ", "))
+		}
 	}
 	if len(plan.LostDependencies) > 0 {
 		fmt.Fprintf(&text, "%s will not read these collections until they have %s too: %s\n", options.Collection, options.AddedMember, strings.Join(plan.LostDependencies, ", "))
@@ -81,6 +91,11 @@ func formatMembershipPlan(plan company.MembershipPlan, options company.Membershi
 	}
 	if len(plan.OtherApprovers) > 0 {
 		fmt.Fprintf(&text, "The change also needs the approval and the update of: %s\n", strings.Join(plan.OtherApprovers, ", "))
+	}
+	for _, other := range plan.OtherPlans {
+		if len(other.OtherApprovers) > 0 {
+			fmt.Fprintf(&text, "The closure of %s also needs the approval and the update of: %s\n", other.Collection, strings.Join(other.OtherApprovers, ", "))
+		}
 	}
 	if options.IsCheckOnly {
 		return text.String() + "Nothing was approved."

@@ -38,6 +38,9 @@ type MembershipOptions struct {
 
 // MembershipPlan describes the effects of a change of membership.
 type MembershipPlan struct {
+	// Collection is the name of the changed collection. OtherPlans has the plans of MembershipOptions.OtherCollections.
+	Collection string
+	OtherPlans []MembershipPlan
 	// OtherApprovers names the members that must approve the same change.
 	OtherApprovers []string
 	// Dependents names the company's collections that can no longer read the changed one.
@@ -64,6 +67,7 @@ type membershipKey struct {
 }
 
 func (d *Directory) planMembershipChange(options MembershipOptions, closes bool) (plan MembershipPlan, err error) {
+	plan.Collection = options.Collection
 	if plan.member, err = d.joinForRotation(); err != nil {
 		return plan, err
 	}
@@ -119,9 +123,16 @@ func (d *Directory) CloseCollection(options MembershipOptions) (MembershipPlan, 
 		if other == nil {
 			return plan, fmt.Errorf("company %q has no collection %.80q", d.getName(), name)
 		}
-		if !slices.Contains(collections, other) {
-			collections = append(collections, other)
+		if slices.Contains(collections, other) {
+			continue
 		}
+		isNonmember := func(member string) bool { return !other.HasMember(d.state.Spec.GetCompanyID(member)) }
+		otherOptions := MembershipOptions{Collection: name, IsAlone: options.IsAlone, OmittedMembers: slices.DeleteFunc(slices.Clone(options.OmittedMembers), isNonmember)}
+		otherPlan, err := d.planMembershipChange(otherOptions, true)
+		if err != nil {
+			return plan, err
+		}
+		collections, plan.OtherPlans = append(collections, other), append(plan.OtherPlans, otherPlan)
 	}
 	var omitted []ledger.CompanyID
 	for _, company := range directory.Companies {

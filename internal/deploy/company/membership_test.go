@@ -62,7 +62,10 @@ func TestClosureIncludesOtherCollections(t *testing.T) {
 	c := startBundledCeremony(t)
 	closeWithOthers := func(names ...string) error {
 		return c.runStep("a", func(d *Directory) error {
-			_, err := d.CloseCollection(MembershipOptions{Collection: "a+b", IsAlone: true, OtherCollections: names})
+			plan, err := d.CloseCollection(MembershipOptions{Collection: "a+b", IsAlone: true, OtherCollections: names})
+			if err == nil && (len(plan.OtherPlans) != 1 || !slices.Contains(plan.OtherPlans[0].Dependents, "a+b")) {
+				t.Errorf("the plan has %d other plans, expected one that names the dependent a+b", len(plan.OtherPlans))
+			}
 			return err
 		})
 	}
