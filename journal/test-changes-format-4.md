@@ -132,3 +132,11 @@ Its replacement requires that the hold outlast 60 days, and that the company's a
 | `TestVotersOfIsolatedMemberAcceptNoStaleRead` | Its faulty leader ignores `deferral_height` instead of `required_height` | The bound has moved to that field. The test still requires the proposal |
 | `TestKnownBugLongLagStarvesReads` | Another shard also reads, and the test asserts that its reads and the writes do not wait. It waits for the lag and 30 s, instead of three lags and 30 s. At a lag of 60 s, the dependency gets a write every 400 ms instead of 100 | A lone read of format 4 no longer starves. With more writes, the follower's window made the lag grow |
 | `TestRepeatedMessagesDoNotProlongOrdererOverload` | Requires all receipts within the same 6 s, instead of as many as under the load | It was an expected failure, and is fixed |
+
+## Attestations and forwarded verdicts
+
+| Test | Change |
+|---|---|
+| `TestAttestationInTheBlockOfTheDeparturePreventsRefund` | The signer ships the lot, since another member's message now takes [two queries](bugs/stale-copies/removed-signer-strands-transfers.md). Its assertions are unchanged |
+| `TestClosedCopySendsNoMessageWhoseDataMayDifferInAnotherSignersCopy` | It forwards both signers' verdicts, which the handler [now needs](bugs/stale-copies/same-verdict-files-give-different-orders.md), and expects the same results |
+| The simulator's relay | It asks again for a missing attestation of a sent message, as the SDK does. It also announces removed signers |

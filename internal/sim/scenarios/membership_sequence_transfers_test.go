@@ -59,7 +59,8 @@ func (q *membershipSequence) relayDepartures(channel *sim.Channel) {
 		for _, signer := range channel.Signers {
 			if q.hasDepartures && !slices.Contains(q.listHolders(collection), signer) {
 				channel.RelayDeparture(signer, end)
-				if removed := q.getTip(collection).Membership.GetRemovedMembers(); slices.Contains(removed, uint32(signer)) {
+				headers := q.ListHeaders(collection)
+				if removed := headers[len(headers)-1].Membership.GetRemovedMembers(); slices.Contains(removed, uint32(signer)) {
 					channel.RelayRemoval(q.listHolders(collection)[0], end, removed)
 				}
 			}

@@ -11,6 +11,9 @@
 **Why the receipt cannot return.** A receipt has the transaction's values, events and dependency positions. Let a transaction return a value that is purged a second later. The members' retention promises that nodes delete
 its bytes within 1.5 retentions, so with one below 16 hours, no node may have them when the retry period ends. An operator who needs receipts for 24 hours must choose a longer retention, as the guide says.
 
+That also holds without purges, since the erasure report covers every replaced value. It does not hold for a receipt without values or events, which lacks only its dependency positions.
+A base would have to keep those for 25 hours. That is possible, and not built: the error already has all else that such a receipt says.
+
 | Other design | Why not |
 |---|---|
 | Return `applied` without the values | A program would take the missing values and messages for the transaction's. The error keeps such a caller from continuing, and clients of v0.3.0 behave as before |

@@ -46,9 +46,12 @@ If the signer has left the source instead, the source's members get the same inp
 In both cases the missing fact must pass between companies that share no collection, which is the guide's manual procedure.
 
 **A finer design would settle some more.** The markers are per channel, so a message that was open during the signer's last query counts as attested too.
-A bit in each message's record would be exact, but a query would then have to read and write that record like a transaction. It is not built.
+A bit in each message's record would be exact, but a query would then have to read and write that record like a transaction. It is not built, and `TestKnownBugLaterDeliveryPreventsRefundAfterDeparture` shows the case.
+A relay of v0.3.0 writes such markers even after its company has left the destination. That only prevents refunds, so it is not refused.
+A source that has closed without a signer records no removal, so it refunds nothing either.
 With several signers, a message also stays open if the source has removed one that the destination still waits for. The others may have attested it, and the removed one may be dishonest, so only the destination could decide it.
 All messages stay open in format 3.
 
 **Tests.** `TestSourceRefusesGoodsOnAChannelThatItsSignerHasLeft`, `TestSourceRefundsOnlyUnattestedMessagesAfterDeparture`, `TestRefundNeedsDepartureOrRejectionOfEverySigner`, `TestMessageThatMayBeAttestedIsNotRefunded`,
 `TestSourceRefundsWhatItsRemovedSignerCannotHaveAttested`, `TestRunningRelayRefundsSkippedMessageAfterRemoval`, `TestRemovalCountsAsRejectionOnlyOfTheRemovedSigner`.
+`TestRandomMembershipSequences` requests both kinds of refund. Its seeds 33 to 132 conserved every lot, with 1,276 applied announcements of a removal.
