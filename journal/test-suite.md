@@ -50,3 +50,16 @@ open-loop load had built four times the usual state, since each round took 10 to
 
 `TestOperationsReplaceOrdererAndFilter` failed in the same minutes, on the same cores. Its emptied executor had reached 73 to 79% of the positions after 90 s, under the running load. Both
 tests therefore depend on a catch-up having CPU time. That starvation was the only cause follows from the logs, and was not measured separately.
+
+## The order of CI's jobs
+
+On 32 cores that other jobs also used, CI took 1,912 s: 1,260 s for the tests, 268 s for the two special promise checks, and 384 s for the race detector.
+
+| Cause | Change |
+|---|---|
+| The scenarios started after about five minutes, and took 984 s. 252 of their 329 tests run in turn, most on three cores | They start first, in two processes, and run beside both stages |
+| `test/compatibility` (679 s) and `test/operations` (486 s) started late, in alphabetical order | They start first |
+| The race detector waited for two promise checks that leave most cores idle | It runs beside them |
+
+At most four packages with real timeouts run at once, as before whenever a simulated package had one of the five slots. A process of simulated tests now runs tests on a quarter of the cores, where it used all.
+Marking each scenario as parallel was rejected, because every new test would have to do the same.
