@@ -111,7 +111,7 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 		p.supersets = make(map[ledger.CollectionID]*pipeline)
 		for _, id := range p.worker.collection.Supersets {
 			p.supersets[id] = e.pipelinesByID[id]
-			if superset := p.supersets[id]; superset != nil && !p.worker.collection.IsAbandoned {
+			if superset := p.supersets[id]; superset != nil {
 				superset.pruner.readers = append(superset.pruner.readers, p)
 			}
 		}

@@ -62,7 +62,7 @@ func (l *collectionLog) scheduleRetentionProbes() {
 }
 
 func (p *retentionProber) scheduleFirstTick(isNewRetention bool) {
-	if len(p.queue) > 0 || p.submitTimer.IsRunning() || p.tickTimer.IsRunning() && !isNewRetention || p.log.collection.IsAbandoned {
+	if len(p.queue) > 0 || p.submitTimer.IsRunning() || p.tickTimer.IsRunning() && !isNewRetention {
 		return
 	}
 	period, found := p.getRoundPeriod()

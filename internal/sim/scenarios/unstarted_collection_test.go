@@ -112,3 +112,25 @@ func TestReplacementIsReadyOnceCollectionIsListedAsAbandoned(t *testing.T) {
 		s.requireNoError(s.RunUntil(time.Minute, "readiness", func() bool { return replaced.GetStatus().Ready }))
 	})
 }
+
+// The company lists the unstarted dependent as abandoned, which also closes it. Only its orderers get that list.
+func TestAbandonedDependentDelaysNoErasure(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, sim.NewTopology(1, 0, 0, 0, "a+b+c", "a+b"))
+	all, dependent, operator := s.FindCollection("a+b+c"), s.FindCollection("a+b"), s.GetOperator(1)
+	s.isDropped = isForPartner(dependent)
+	s.startNodes()
+	s.retainVersionsOf(all)
+	member := operator.Member
+	agreements := []provision.Agreement{member.GetAgreement(dependent.ID), member.GetAgreement(all.ID)}
+	agreements[0].IsAbandoned = true
+	operator.Member = require.Value(member.Join(operator.Environment, member.EncodeOrdererDirectory().Companies, agreements))
+	s.closeAlone(1, dependent)
+	// The simulator would give the executor the orderers' directory.
+	executor := s.GetNode(firstCluster.Executor(0))
+	executor.Crash(sim.KillProcess)
+	executor.Directory = require.Value(ledger.NewDirectory(executor.Config.Directory, member.Directory.Suite))
+	executor.Restart()
+	position := s.getCommittedTip(all).GetLastPosition() + 10
+	s.requireNoError(s.RunUntil(10*time.Minute, "the erasure", func() bool { return s.getStatus(executor.ID, all).ErasedPosition > position }))
+}
