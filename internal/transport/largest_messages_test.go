@@ -130,7 +130,7 @@ func listLargestBetweenExecutors() []proto.Message {
 		&wire.HeightReport{Checkpoint: buildLargestCheckpoint()},
 		&wire.PartialValues{Encapsulations: make([]byte, 64*32), Values: make([]byte, 64*32)},
 		&wire.PartialRequest{Encapsulations: make([]byte, 64*32)},
-		&wire.RecordRequest{}, &wire.PartRequest{}, &wire.HeightRequest{},
+		&wire.RecordRequest{}, &wire.PartRequest{}, &wire.HeightRequest{}, &wire.LinkCheck{},
 	}
 }
 
