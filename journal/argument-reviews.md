@@ -29,3 +29,27 @@ or, for a claim that no fix exists, for a fix. None is a proof, and the review r
 | [A short retention leaves a retry without a receipt](bugs/retry-identity/short-retention-hides-status.md) | **Holds for a receipt with a value that may be purged.** It does not cover one without values, or a collection that allows no purges |
 
 The measurements in those files were not repeated. The hold of 30 days after a closure, and the approvals and forwarded verdicts of a closed copy, have had no second reader.
+
+## A second review
+
+Another model, which also wrote none of the code, has read the later changes. It looked for a changed replay of formats 1 to 3, a broken node or client of v0.3.0, results that differ between members,
+a stop that one faulty node can cause, and a discarded store without damage. It ran no counterexample, no released program and no replay.
+
+| Change | Verdict | Checked | Not checked |
+|---|---|---|---|
+| [Checkpoint tags](bugs/coupled-progress/slow-clock-releases-needed-versions.md) | **Holds.** A missing, repeated or forged tag can only delay a deletion, as do orderers of v0.3.0, which send none | That a tag follows its checkpoint; the limits of both lists; that no result depends on a tag | The cost of the probes |
+| [A transfer fetches the oldest base](bugs/irreplaceable-base/transfer-skips-needed-versions.md) | **Holds within its stated limits.** One of those needs a faulty peer and a stopped one, and so exceeds the fault bound. Three abandoned fetches need no fault | Each end of the survey; that a fetched base is certified | Restores from salvaged records |
+| [A later retention withdraws an earlier one](bugs/directory-state/replaced-retention-still-applies.md) | **Holds for up to three members,** as it states. It changes only offers and votes, and no rule of validity | Each use of `IsWithdrawn`; the limit of an offer; that no leader can add `ends_hold` to a header | A leader of v0.3.0 |
+| [A call checks its earlier shard](bugs/retry-identity/modified-client-executes-call-again.md) | **Holds.** All members compute the same shards, since the last join's position hides the sources that an added member lacks. Format 3 ignores the request's new field | Restarts; joins; the ninth upgrade; several contracts; unbound calls, which check all shards; that no scratch value outlives a transaction | Staged values |
+| [One verdict for all variants](bugs/stale-copies/variants-of-returned-goods-never-settle.md) | **Holds in format 4.** A variant that the destination accepted in format 3 may have no record of its nonce, so a restored copy's other variant can still arrive after the upgrade | That executors of format 3 use no delivery option, and send no follow-up; one faulty signer, which can only cause a rejection | The order of forwarded verdicts |
+| [Refunds after a signer's removal from the source](bugs/stale-copies/removed-signer-strands-transfers.md) | **Holds.** An attested message has a later marker in the parent's state, or a removed sender, and either prevents its refund | Messages of format 3; the list of removed members; that the SDK of v0.3.0 repeats a query without a path | That the other members always keep that parent |
+| [Reads that allow stale data](bugs/stalled-reads/isolation-blocks-override.md) | **Holds.** A faulty origin that sets the flag in format 3 splits only the votes for its own batch, since a certificate keeps its summary's bytes | Blocks with both kinds of read; malformed extensions; the summary's size limit | Liveness in a mixed cluster |
+| [A copy from the last second](bugs/lost-votes/identity-file-misses-two-copies.md) | **Holds.** A false detection costs a recovery of the votes, and discards no store | That the check precedes the opening of the store; that an absent file counts as unchanged | Real tools and power losses |
+| [A start verifies the database](bugs/disk-damage/ready-node-lacks-blob-file.md) | **Holds.** An error counts only if the file is still in use afterwards. A lack of descriptors or permissions is no corruption | Concurrent compactions; excised tables; a backup's check of a manifest that Pebble is removing | The time of a start on a slow disk |
+
+| Claim that no fix exists | Verdict |
+|---|---|
+| [A call whose keys have moved must give up a property](bugs/retry-identity/modified-client-executes-call-again.md#what-a-fix-must-give-up) | **Holds,** now that it names compatibility as a choice |
+| [An attested message stays open](bugs/stale-copies/removed-signer-strands-transfers.md#what-stays-open) | **Holds if the signer never returns, or has left the source.** Otherwise it rests on the choice to tell a removed company nothing: a destination could give that company the verdicts of its own deliveries |
+| [A transaction that writes cannot wait for a lag above a minute](bugs/coupled-progress/lagging-shard-starves-reads.md#a-lag-above-50-s) | **Holds as a conflict of its three promises,** of which the lifetime of one minute is a choice. It does not cover a read without writes, which [still starves under a growing lag](test-changes-format-4.md#a-second-review) |
+| [A read behind an unobserved outage stalls its shard](bugs/stalled-reads/shard-waits-on-ordered-read.md) | **Holds while the firewall's output is unchanged,** and for the transactions that depend on the read. That the shard's others wait too follows from executing in order |

@@ -140,3 +140,30 @@ Its replacement requires that the hold outlast 60 days, and that the company's a
 | `TestAttestationInTheBlockOfTheDeparturePreventsRefund` | The signer ships the lot, since another member's message now takes [two queries](bugs/stale-copies/removed-signer-strands-transfers.md). Its assertions are unchanged |
 | `TestClosedCopySendsNoMessageWhoseDataMayDifferInAnotherSignersCopy` | It forwards both signers' verdicts, which the handler [now needs](bugs/stale-copies/same-verdict-files-give-different-orders.md), and expects the same results |
 | The simulator's relay | It asks again for a missing attestation of a sent message, as the SDK does. It also announces removed signers |
+
+## A second review
+
+A model that wrote none of the changes from "The scrub's test" on has compared each changed test with its earlier text. It found no changed seed, and no raised limit. Two tests require less than before:
+
+| Test | Verdict |
+|---|---|
+| `TestKnownBugLongLagStarvesReads` | **Its workload has changed, and the former one still shows the bug.** In one run of format 4 with a delay of 60 s and a write every 100 ms, a lone read had no receipt after 210 s. The lag had grown from 70 to 126 s. No test runs that case now, and `TestReadWaitsForLagOfOverOneMinute` covers only a steady lag. The tests with lags of up to 15 s keep their interval |
+| `TestIsolatedMemberReadsNoStalePosition` | **Weaker, since the fix was undone in format 3,** where an isolated company reads stale data as in v0.3.0. It is unchanged in format 4 |
+
+Three others follow a recorded cost of a fix. `TestCallAppliesWhileTheOtherShardIsPaused` and `TestSearchEndsWithTheOutcomesOfFormat2` no longer require that a moved call is independent of its earlier shard for 25 hours.
+`TestRandomMembershipSequences` no longer closes part of a cycle, whose refusal has its own test. The other changes above are at least as strict, and so are these, which had no record:
+
+| Test | Change |
+|---|---|
+| `TestDependentPassesABaseOnlyByTheSameClock` | Its rows and results are unchanged. The dependent's header now has its log's clock era, which the function reads. A deletion no longer relies on that function |
+| `TestKnownBugLastingStepBackReleasesVersionsOfLaggingDependent` | It became the case "lasting step" of `TestClockThatIsBehindReleasesNoVersionThatADependentReads`, on whole nodes |
+| `TestKnownBugRemovedMemberCannotCloseCollectionInCycleWithItsOwn` | It became `TestClosureInCycleIsRefusedWithoutTheOtherCollection`, which requires the refusal, the status and both closures |
+| `TestKnownBugRsyncOfCopyFromLastSecondBeforeKillIsUndetected` | Two rows of `TestCopyWrittenBackAfterKillIsDetected` now require that detection. The imitated votes are in `LOG-TAIL`, and another test shows that a real store's syncs change the checked files |
+| `TestKnownBugModifiedClientExecutesCallAgainAfterUpgrade` | It runs in format 3, the last with the bug |
+| `TestOperationsBackUpAndRestore` | It repeats each backup until one counts in the metrics. A failed backup still fails the test at once |
+| `TestRepeatedRestoreListsThePurgeThatStoppedTheExecutors`, `TestSuspensionRejectsEarlierCertificatesUntilItIsLifted` | The first no longer waits for the next second, and the second has a clock that is an hour behind |
+| `TestRequestInProgressEndsOnlyWithItsToken` | Its imitated reload also keeps the users' file |
+| The simulator's monitor | It checks a vector against the members before the block, as voters do |
+| The simulator's transfers | They accept two more refusals, which only a departure or its announcement can cause. Seeds below 33 submit neither |
+
+`.ci/run` runs every command that it ran before, with the same timeouts. Its two filters of the scenarios are complementary. A job's file stays unless that job has passed, and any such file fails the run.
