@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer"
 	"pinegate.example/cordon/internal/require"
@@ -17,6 +18,7 @@ import (
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
+	"pinegate.example/cordon/internal/transport/transporttest"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -230,5 +232,20 @@ func TestChangedModeCountsAsCopyOnlyAfterKill(t *testing.T) {
 		if actual := require.Value(isCopiedDirectory(directory)); actual != isKilled {
 			t.Errorf("after a kill %t: isCopiedDirectory = %t", isKilled, actual)
 		}
+	}
+}
+
+func TestCommandOnStoppedStoreKeepsEvidenceOfWriteBack(t *testing.T) {
+	directory := t.TempDir()
+	c := configuration{config: transporttest.NewConsortium(t).BuildNodeConfig(t, transporttest.Maker.Orderer(0))}
+	c.config.DataDirectory, c.directory = directory, require.Value(ledger.NewDirectory(c.config.Directory, crypto.NewSuite()))
+	require.NoError(t, require.Value(pebblekv.Open(directory, selectStoreOptions(c.config))).Close())
+	require.NoError(t, errors.Join(WriteIdentityFile(directory), require.Value(createHeartbeat(directory)).file.Close()))
+	path := filepath.Join(directory, pebblekv.ListSyncedFileNames()[1])
+	waitForLaterFileTime(t)
+	require.NoError(t, os.Chtimes(path, time.Time{}, readCopiedFile(path).modification))
+	require.NoError(t, c.useStoppedStore(func(*pebblekv.Store) error { return nil }))
+	if !require.Value(isCopiedDirectory(directory)) {
+		t.Error("the directory counts as the original")
 	}
 }

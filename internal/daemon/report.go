@@ -72,6 +72,9 @@ func (c configuration) useStoppedStore(use func(*pebblekv.Store) error) error {
 		return err
 	}
 	defer func() { _ = lockFile.Close() }()
+	if err := recordOverwrittenStore(c.config.DataDirectory); err != nil {
+		return err
+	}
 	store, err := pebblekv.Open(c.config.DataDirectory, selectStoreOptions(c.config))
 	if err != nil {
 		return err

@@ -173,3 +173,18 @@ func TestInvalidFileDelaysNoWithdrawal(t *testing.T) {
 		}
 	}
 }
+
+func TestRoleThatTheProfileLacksDelaysNoWithdrawal(t *testing.T) {
+	f := newReloadFixture(t)
+	deleted, removed, kept := f.readAuthorization("ana"), f.readAuthorization("ben"), f.readAuthorization("gateway")
+	f.writeFile("users.yaml", "{roles: {nurse: {read: ['*:lot/']}}, users: {ana: {roles: [nurse]}}}")
+	require.NoError(t, os.Remove(f.getPath("ana.token")))
+	if err := f.reloaders[0].reload(); err == nil || !strings.Contains(err.Error(), "nurse") {
+		t.Errorf("the reload has the error %v, expected one about the role", err)
+	}
+	for index, authorization := range []string{deleted, removed, kept, f.readAuthorization("ana")} {
+		if _, denial := f.authenticateToken(t.Context(), authorization); (denial != nil) != (index < 2) {
+			t.Errorf("token %d has the problem %v", index, denial)
+		}
+	}
+}

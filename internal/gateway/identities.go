@@ -64,7 +64,13 @@ func (g *gateway) loadIdentities(options *Options, watch watchFunc) error {
 	}
 	if err := g.addCallers(next, previous); err != nil {
 		retireIdentities(next, previous, 0)
-		return errors.Join(fileErr, fmt.Errorf("--users %s: %w", options.UsersPath, err))
+		fileErr = errors.Join(fileErr, fmt.Errorf("--users %s: %w", options.UsersPath, err))
+		// Either the users file or the profile may be the wrong one. A removed user or token is withdrawn in both cases.
+		next = &identitySet{openedProfile: previous.openedProfile, usersFile: previous.usersFile, digestsByUser: next.digestsByUser, callers: map[tokenDigest]*caller{}}
+		if previous.openedProfile == nil || g.addCallers(next, previous) != nil {
+			retireIdentities(next, previous, 0)
+			return fileErr
+		}
 	}
 	g.identities.Store(next)
 	// By then, every request that has the previous client has ended its wait for the ledger.

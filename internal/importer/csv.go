@@ -124,7 +124,7 @@ func (r *csvReader) readRow(line int, row []byte) error {
 		if err := cmp.Or(r.checkNoFooter(), r.checkNoTitle(r.titleShapedLine)); err != nil {
 			return err
 		}
-		r.footer, r.keyShapes, r.widths, r.repeatedTitleLine = newFooterDetector(r.table), keyShapeDetectors{}, widthDetector{}, 0
+		r.footer, r.keyShapes, r.repeatedTitleLine = newFooterDetector(r.table), keyShapeDetectors{}, 0
 	case r.titles[string(trimLine(row))]:
 		r.repeatedTitleLine = line
 	case r.parser.hasDittoMarks(row):
@@ -158,7 +158,7 @@ func (r *csvReader) readRecord(line int, row []byte, cellCount int) error {
 	return r.checkNoTitle(r.repeatedTitleLine)
 }
 
-// widthDetector has the cell counts, with empty cells, of a table's narrowest and widest record.
+// widthDetector has the cell counts, with empty cells, of a file's narrowest and widest record.
 type widthDetector struct{ minCount, maxCount, widestLine int }
 
 // checkWidth refuses a record with more cells than both the header and another record. An unquoted separator has

@@ -129,12 +129,13 @@ func TestFooterWithShapeOfRecordsIsRecord(t *testing.T) {
 
 func TestRecordWithShiftedColumnsIsRefused(t *testing.T) {
 	for content, line := range map[string]string{
-		"id,site,note\nA,Lyon,\nB,Basel, CH,\n":        "3",
-		"id,site,note\nA,Basel, CH,\nB,Lyon,cold\n":    "2",
-		"id,site,note\nA,Lyon,,\nB,Basel, CH,,\n":      "3",
-		"id,site,note,,\nA,Lyon,,,\nB,Basel, CH,,,\n":  "3",
-		"id,site,note\nA,Lyon,cold,\nB,Basel,cold,\n":  "",
-		"id,site,note,,\nA,Lyon,cold\nB,Basel,cold,\n": "",
+		"id,site,note\nA,Lyon,\nB,Basel, CH,\n":                   "3",
+		"id,site,note\nA,Basel, CH,\nB,Lyon,cold\n":               "2",
+		"id,site,note\nA,Lyon,cold\nid,site,note\nB,Basel, CH,\n": "4",
+		"id,site,note\nA,Lyon,,\nB,Basel, CH,,\n":                 "3",
+		"id,site,note,,\nA,Lyon,,,\nB,Basel, CH,,,\n":             "3",
+		"id,site,note\nA,Lyon,cold,\nB,Basel,cold,\n":             "",
+		"id,site,note,,\nA,Lyon,cold\nB,Basel,cold,\n":            "",
 	} {
 		options := Options{}
 		if line != "" {

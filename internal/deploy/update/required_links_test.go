@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"pinegate.example/cordon/internal/config"
@@ -73,5 +74,10 @@ func TestNodeOfEarlierProgramIsNotReportedAsWorking(t *testing.T) {
 		if outcome, err := pending.awaitOutcome(t.Context(), configPath, socketPath, directory); outcome != expected || err != nil {
 			t.Errorf("with a program of format %d, the outcome is %q and the error %v", newestFormat, outcome, err)
 		}
+	}
+	pending := pendingReload{Node: id, Before: &host.Status{NewestFormat: ledger.Format4}}
+	pending.Before.SetUnreadyCause("its clock differs")
+	if outcome, err := pending.awaitOutcome(t.Context(), configPath, socketPath, directory); !strings.Contains(string(outcome), "its clock differs") || err != nil {
+		t.Errorf("for a node that was not ready, the outcome is %q and the error %v", outcome, err)
 	}
 }

@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/sim/simnet"
 )
@@ -175,4 +177,22 @@ func TestPendingWorkOfSplitShardIgnoresOtherShardsBlocks(t *testing.T) {
 	earlier, later := sampleWork(), sampleWork()
 	index := slices.IndexFunc(earlier, func(work string) bool { return work != "" })
 	s.requireTrue(index >= 0 && earlier[index] == later[index], "the pending work has changed from %q to %q", earlier, later)
+}
+
+func TestKnownBugOrdererWithSlowDiskIsReadyButStopsItsCluster(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, newTopology(1, "a"))
+	collection, slow := s.FindCollection("a"), s.GetNode(firstCluster.Orderer(3))
+	s.startNodes()
+	slow.Host.JobDelay = 6 * time.Second
+	s.writeToEachShard(collection, 2*node.ContributionTimeout)
+	wasReady := slow.GetStatus().Ready
+	s.GetNode(firstCluster.Orderer(2)).Crash(sim.KillProcess)
+	transaction := s.submitAdd(1, collection, 0)
+	s.runFor(time.Minute)
+	var violation error
+	if wasReady && transaction.Receipt == nil {
+		violation = errors.New("the slow orderer was ready, and a write has no receipt after a minute")
+	}
+	require.ExpectFailure(t, violation, "no receipt")
 }

@@ -6,7 +6,7 @@
 
 **Cause.** The import ignores empty cells past the header, since some programs end each record with a separator. An unquoted separator pushed an empty last cell there.
 
-**Fix.** A record with more cells than both the header and another record of its table is refused. `--record-lines` imports it.
+**Fix.** A record with more cells than both the header and another record of its file is refused. `--record-lines` imports it.
 
 **Limit.** If every record has the same surplus, the file has the shape of one with trailing separators, and is imported.
 

@@ -7,8 +7,9 @@
 **Cause.** Opening a pipe waits for a writer. A reload also applied all files or none.
 
 **Fix.** The reloader refuses a path that is not a regular file. An invalid file keeps only its own earlier content, and the others take effect.
-Two valid files that contradict each other, such as equal tokens or a role that the profile lacks, still change nothing, since either could be the wrong one.
+A model-run test then showed that a role which the profile lacks still kept deleted tokens valid. Both files now keep their earlier content then, but removed users and tokens are withdrawn.
+Two equal tokens still change nothing, since either could be the wrong one.
 
 **Cost.** A pipe is refused at the start too, where it worked until the first reload.
 
-**Test.** `TestInvalidFileDelaysNoWithdrawal`.
+**Tests.** `TestInvalidFileDelaysNoWithdrawal`, `TestRoleThatTheProfileLacksDelaysNoWithdrawal`.
