@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -118,22 +119,29 @@ func TestClosedSourceReturnsGoodsAfterItsCopiesHaveSentDifferentData(t *testing.
 		for _, company := range signers {
 			source := strings.NewReplacer(
 				settleKeysHeader, settleKeysHeader+`send("return", verdict["name"]), `,
-				settleHeader, fmt.Sprintf(settleHeader+`    if not verdict["accepted"]:
+				settleHeader, fmt.Sprintf(settleHeader+`    if not verdict["accepted"] and ctx.get("held/" + verdict["name"]):
         ctx.send("return", verdict["name"], {"lot": verdict["name"], "doses": %d if verdict["channel"] == "resale" else 1})
         return
 `, company)).Replace(s.lotsSource) + s.lines[sourceName] + lines[0]
 			require.Value(s.companyClients[company].ApproveContract(s.newContext(time.Minute), sourceName, Contract{Name: "lots", Source: []byte(source)}))
 		}
 		s.requireDelivery(shipment, MessagePending, ErrVerdictNeedsPartner)
-		for verdict, err := range s.companyClients[signerID].ExportVerdicts(s.newContext(time.Minute), sourceName) {
-			require.NoError(s.t, err)
+		// The handler reads a record, so both rejections must be forwarded. Each signer can export only its own variant's.
+		for range 2 {
+			var verdicts []ForwardedVerdict
 			for _, company := range signers {
-				require.Value(s.companyClients[company].ImportVerdict(s.newContext(time.Minute), verdict))
+				for verdict, err := range s.companyClients[company].ExportVerdicts(s.newContext(time.Minute), sourceName) {
+					require.NoError(s.t, err)
+					verdicts = append(verdicts, verdict)
+				}
 			}
-		}
-		// The rounds end with the rejection, the second attempt's acceptance, and its verdict in every copy.
-		for range 3 {
 			for _, company := range signers {
+				for _, verdict := range verdicts {
+					require.Value(s.companyClients[company].ImportVerdict(s.newContext(time.Minute), verdict))
+				}
+			}
+			// The second round takes the verdict to the signers that came before the last.
+			for _, company := range slices.Repeat(signers, 2) {
 				s.companyClients[company].Relay(s.newContext(2*time.Second), func(Message, error) {})
 			}
 		}

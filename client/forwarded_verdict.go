@@ -77,9 +77,20 @@ func (c *Client) ImportVerdict(ctx context.Context, verdict ForwardedVerdict) (M
 	if err != nil {
 		return t.Message, err
 	}
+	options := &wire.DeliveryOptions{IsForwarded: true}
+	if channel.IsFollowUpNonce(delivery.Nonce) {
+		// This copy may have sent other data than the exporter's. All variants of a follow-up have one verdict.
+		own, err := c.scanMessageRecord(ctx, source.target, source.BuildOutboxKey(delivery.Name))
+		if err != nil {
+			return t.Message, &DeliveryError{t.Message, err}
+		}
+		if bytes.Equal(own.Nonce, delivery.Nonce) && !bytes.Equal(own.Data, delivery.Data) {
+			options.AttestedData, delivery.Data = delivery.Data, own.Data
+		}
+	}
 	id := source.ComputeSentID(delivery.Nonce, delivery.Data)
 	t.ID = hex.EncodeToString(id)
-	record, err := c.submitDelivery(ctx, source, delivery, &wire.DeliveryOptions{IsForwarded: true})
+	record, err := c.submitDelivery(ctx, source, delivery, options)
 	switch {
 	case err != nil:
 		return t.Message, &DeliveryError{t.Message, err}

@@ -24,7 +24,7 @@ const (
 	MessageAccepted MessageStatus = "accepted"
 	MessageRejected MessageStatus = "rejected"
 	// MessageSettled is final too: the source has applied a verdict, which the client can no longer find.
-	// That happens 48 hours after the channel's line was deleted at the source, at the earliest.
+	// That happens 48 hours after the channel's line was deleted at the source, at the earliest, or once the source has removed all signers.
 	MessageSettled MessageStatus = "settled"
 	// MessagePending means that the delivery is incomplete. Another attempt or a relay completes it.
 	MessagePending MessageStatus = "pending"

@@ -58,6 +58,13 @@ func TestCallAppliesWhileTheOtherShardIsPaused(t *testing.T) {
 		l.setExecutorsPaused(2, true)
 		l.requireApplied(c, newPaymentCall("", ""))
 		l.setExecutorsPaused(2, false)
+		// While the earlier shard is down, such a call does not stop its own.
+		l.setExecutorsPaused(1, true)
+		waiting := submitAsync(t.Context(), c, newPaymentCall("", ""))
+		time.Sleep(time.Second)
+		l.requireApplied(c, newPayment("", 0))
+		l.setExecutorsPaused(1, false)
+		l.requireStatus(<-waiting, StatusApplied)
 		l.advanceLogTime(ledger.OutcomeRetention + time.Hour)
 		c = l.openClient()
 		l.requireApplied(c, newPaymentCall("", ""))

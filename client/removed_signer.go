@@ -57,7 +57,7 @@ func (c *Client) announceRemovals(ctx context.Context, source installedEnd) erro
 }
 
 // refundAfterRemoval takes the end of a message that the client cannot deliver. It leaves the status MessageSent
-// unless the source has removed all signers, and refunds the message now.
+// unless the source has removed all signers, and has settled the message or refunds it now.
 func (t *transfer) refundAfterRemoval(ctx context.Context, source installedEnd) error {
 	c, id := t.owner, t.getID()
 	if !c.hasOnlyRemovedSigners(source) {
@@ -65,7 +65,7 @@ func (t *transfer) refundAfterRemoval(ctx context.Context, source installedEnd) 
 	}
 	sent, err := c.scanMessageRecord(ctx, source.target, source.BuildOutboxKey(t.Name))
 	if err == nil && !bytes.Equal(sent.Id, id) {
-		return nil
+		return t.lookUpRemovalRefund(ctx, source)
 	}
 	if err == nil {
 		err = c.announceRemovals(ctx, source)
@@ -84,4 +84,24 @@ func (t *transfer) refundAfterRemoval(ctx context.Context, source installedEnd) 
 		t.setFinalStatus(removalRefund)
 	}
 	return err
+}
+
+// lookUpRemovalRefund sets the status of a settled message whose signers are all removed. It was refunded if one has never attested it.
+func (t *transfer) lookUpRemovalRefund(ctx context.Context, source installedEnd) error {
+	snapshot, err := t.owner.loadContracts(ctx, source.target, time.Now())
+	if err != nil {
+		t.Status = MessagePending
+		return err
+	}
+	t.Status = MessageSettled
+	for _, signer := range source.Signers {
+		// A message of format 3 has no marker. One that follows a marker was sent in format 4.
+		departure := snapshot.findDeparture(source, signer)
+		hasMarkers := t.hasAttestationMarkers || source.target.Format.GetRules().RefundsAfterDeparture ||
+			departure.GetLastAttestedPosition() > 0 && !source.target.precedesRestart(1)
+		if departure != nil && hasMarkers && t.sentPosition > departure.LastAttestedPosition {
+			t.setFinalStatus(removalRefund)
+		}
+	}
+	return nil
 }

@@ -29,6 +29,8 @@ func (s *supplyChain) queryAttestation(shipment *Receipt) bool {
 func TestSourceRefundsWhatItsRemovedSignerCannotHaveAttested(t *testing.T) {
 	t.Parallel()
 	runSupplyChain(t, ledger.CurrentFormat, 1, func(s *supplyChain) {
+		accepted := s.shipLot("accepted")
+		s.requireDelivery(accepted, MessageAccepted, nil)
 		marked := s.shipLot("marked")
 		if s.queryAttestation(marked) || !s.queryAttestation(marked) {
 			s.t.Error("expected an attestation from the second query alone")
@@ -37,9 +39,11 @@ func TestSourceRefundsWhatItsRemovedSignerCannotHaveAttested(t *testing.T) {
 		unmarked := s.shipLot("unmarked")
 		s.shipLot("relayed")
 		s.removeSigner(sourceName)
-		for receipt, expected := range map[*Receipt]MessageStatus{marked: MessageSent, unmarked: MessageRejected} {
-			if messages, err := s.companyClients[carrierID].DeliverMessages(s.newContext(time.Minute), receipt); err != nil || messages[0].Status != expected {
-				s.t.Errorf("the message is %+v with the error %v, expected %s", messages[0], err, expected)
+		for range 2 { // The second round finds the refund of the first.
+			for receipt, expected := range map[*Receipt]MessageStatus{accepted: MessageSettled, marked: MessageSent, unmarked: MessageRejected} {
+				if messages, err := s.companyClients[carrierID].DeliverMessages(s.newContext(time.Minute), receipt); err != nil || messages[0].Status != expected {
+					s.t.Errorf("the message is %+v with the error %v, expected %s", messages[0], err, expected)
+				}
 			}
 		}
 		s.companyClients[makerID].Relay(s.newContext(5*time.Second), func(_ Message, err error) { require.NoError(s.t, err) })

@@ -224,10 +224,7 @@ func (r *request) completeCalls(replies []submission.Receipt) {
 	}
 	r.retryImmediately(immediateRetries)
 	for shards, calls := range retriesByShards {
-		// An upgrade has moved the keys of these calls, so they must also look for an outcome on other shards.
-		retry := r.renew(nil)
-		retry.isCrossShard, retry.checkedShards = true, shards
-		retry.retryImmediately(calls)
+		r.retryWithShards(calls, shards)
 	}
 	// Halving gets under a size budget, and the delay moves the retry to a later block.
 	for calls := range slices.Chunk(retries, min((len(r.calls)+1)/2, computeMaxCallCount(extraSteps))) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/channel"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -20,6 +21,16 @@ var errUndeclaredFollowUp = errors.New("the message is from a closed source, and
 // isFollowUp reports whether d carries a follow-up to its destination.
 func (d *delivery) isFollowUp() bool {
 	return d.Verdict == undecided && channel.IsFollowUpNonce(d.Nonce)
+}
+
+// findAttestedID returns the ID whose verdict or message company attests in d. A signer can export only the verdict of its own variant,
+// which counts in another member's copy too. The owner's attestation must be exact, since a destination of format 3 decides each variant.
+func (e *execution) findAttestedID(d *delivery, company *ledger.Company) []byte {
+	// Only the attestation of a forwarded verdict can be another company's.
+	if data := d.options.AttestedData; len(data) > 0 && uint32(company.ID) != e.Caller.Company && channel.IsFollowUpNonce(d.Nonce) {
+		return d.end.ComputeSentID(d.Nonce, data)
+	}
+	return d.messageID
 }
 
 // receiveFollowUp is receiveMessage for a follow-up. nonceReference is that of the record under its nonce, whose signers have attested any variant.

@@ -150,7 +150,7 @@ func (e *execution) executeDelivery(call *wire.Call, result *wire.Result) *wire.
 			result.Values = append(result.Values, &wire.Value{})
 			return nil
 		}
-		if refusal := e.verifyAttestation(d.Attestation, releaseKey, channel.ComputeLeaf(d.messageID, d.Verdict)); refusal != nil {
+		if refusal := e.verifyAttestation(d.Attestation, releaseKey, channel.ComputeLeaf(e.findAttestedID(d, company), d.Verdict)); refusal != nil {
 			return refusal
 		}
 		signerBit = d.end.GetSignerBit(company.Name)

@@ -372,6 +372,8 @@ type DeliveryOptions struct {
 	IsForwarded bool `protobuf:"varint,14,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
 	// The message is a follow-up from a closed source, and the call also declares the record of its nonce.
 	DeclaresNonce bool `protobuf:"varint,13,opt,name=declares_nonce,json=declaresNonce,proto3" json:"declares_nonce,omitempty"`
+	// Only in a forwarded verdict of a follow-up: the data of another signer's variant, whose verdict the attestation is.
+	AttestedData []byte `protobuf:"bytes,11,opt,name=attested_data,json=attestedData,proto3" json:"attested_data,omitempty"`
 	// Only in a departure, which then has no attestation, and is that of the signers that the called collection has removed.
 	Removal       *SignerRemoval `protobuf:"bytes,12,opt,name=removal,proto3" json:"removal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -427,6 +429,13 @@ func (x *DeliveryOptions) GetDeclaresNonce() bool {
 		return x.DeclaresNonce
 	}
 	return false
+}
+
+func (x *DeliveryOptions) GetAttestedData() []byte {
+	if x != nil {
+		return x.AttestedData
+	}
+	return nil
 }
 
 func (x *DeliveryOptions) GetRemoval() *SignerRemoval {
@@ -617,11 +626,12 @@ const file_cordon_v1_channel_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x123\n" +
 	"\averdict\x18\x05 \x01(\x0e2\x19.cordon.v1.MessageVerdictR\averdict\x12?\n" +
-	"\vattestation\x18\x06 \x01(\v2\x1d.cordon.v1.MessageAttestationR\vattestation\"\xbd\x01\n" +
+	"\vattestation\x18\x06 \x01(\v2\x1d.cordon.v1.MessageAttestationR\vattestation\"\xe2\x01\n" +
 	"\x0fDeliveryOptions\x12,\n" +
 	"\x12omits_handler_keys\x18\x0f \x01(\bR\x10omitsHandlerKeys\x12!\n" +
 	"\fis_forwarded\x18\x0e \x01(\bR\visForwarded\x12%\n" +
-	"\x0edeclares_nonce\x18\r \x01(\bR\rdeclaresNonce\x122\n" +
+	"\x0edeclares_nonce\x18\r \x01(\bR\rdeclaresNonce\x12#\n" +
+	"\rattested_data\x18\v \x01(\fR\fattestedData\x122\n" +
 	"\aremoval\x18\f \x01(\v2\x18.cordon.v1.SignerRemovalR\aremoval\"N\n" +
 	"\rSignerRemoval\x12\x1c\n" +
 	"\tcompanies\x18\x01 \x03(\rR\tcompanies\x12\x1f\n" +

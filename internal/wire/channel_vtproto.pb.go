@@ -326,6 +326,13 @@ func (m *DeliveryOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x62
 	}
+	if len(m.AttestedData) > 0 {
+		i -= len(m.AttestedData)
+		copy(dAtA[i:], m.AttestedData)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AttestedData)))
+		i--
+		dAtA[i] = 0x5a
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -582,6 +589,10 @@ func (m *DeliveryOptions) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	l = len(m.AttestedData)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Removal != nil {
 		l = m.Removal.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1444,6 +1455,40 @@ func (m *DeliveryOptions) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: DeliveryOptions: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttestedData", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttestedData = append(m.AttestedData[:0], dAtA[iNdEx:postIndex]...)
+			if m.AttestedData == nil {
+				m.AttestedData = []byte{}
+			}
+			iNdEx = postIndex
 		case 12:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Removal", wireType)
@@ -2729,6 +2774,37 @@ func (m *DeliveryOptions) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: DeliveryOptions: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttestedData", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttestedData = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 12:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Removal", wireType)

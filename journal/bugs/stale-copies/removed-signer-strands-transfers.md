@@ -35,6 +35,7 @@ They do keep that block's parent. In a source of three or more members, a cluste
 Any member can then record the removed signer's departure, from the markers of all removed members, and the refund follows as above.
 
 A message that the signer's own client has sent is attested at once, and is never refunded in this way. A shipment with its delivery therefore costs what it did.
+A model-run test found that a retry reported such a refund as `sent`. It now compares the message's position with the departure, and reports `rejected`, or `settled` if that leaves a doubt.
 Only a relay's delivery of another member's message takes one more query, which was not measured.
 
 ## What stays open

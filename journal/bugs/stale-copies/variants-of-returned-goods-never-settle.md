@@ -25,6 +25,8 @@ A variant inherits an acceptance only if its signer has also attested the accept
 **Cost.** One more permanent record for each follow-up. A signer that imports a verdict over 30 days after another gets a rejection. A relay of v0.3.0 delivers no follow-up to a destination in format 4, and is told to upgrade.
 
 **What remains.** A destination in format 3 decides each variant separately. Once it has format 4, the relays' next deliveries settle the open ones.
+A follow-up that it had accepted and settled before has no record under its nonce, so a later restore of the source can still repeat it with other data.
+A handler that sends every rejected message again, with its ID or the data that differed, is rejected without end, as it is by a destination that refuses each attempt.
 
 **Tests.** `TestClosedSourceReturnsGoodsAfterItsCopiesHaveSentDifferentData`, `TestDifferentVariantsOfFollowUpAreRejectedAndCanBeSentAgain`, `TestFollowUpThatOneCopyNeverSendsIsRejectedAfterTheTimeout`,
 `TestRestoredClosedCopiesReturnGoodsOnceFromFormat4`, `TestFollowUpNeedsTheRecordOfItsNonce`.
