@@ -92,10 +92,15 @@ func (t *route) openAnswers(from *link, answered []answeredRequest) {
 	var replaced []answeredRequest
 	t.mutex.Lock()
 	opened = slices.DeleteFunc(opened, func(each answeredRequest) bool {
-		if t.replaced.removeRequest(each.request) {
+		switch successor, isReplaced := t.replaced.removeRequest(each.request); {
+		case !isReplaced:
+			return !t.removeAnswered(each.request, from, each.replies, now)
+		case t.withdrawSuccessor(successor):
+			return false
+		default:
 			replaced = append(replaced, each)
+			return true
 		}
-		return !t.removeAnswered(each.request, from, each.replies, now)
 	})
 	t.scheduleFlush(now)
 	t.mutex.Unlock()

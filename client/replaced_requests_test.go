@@ -59,3 +59,19 @@ func TestOnlyDependencyReadWithoutWriteOutlivesOneMinute(t *testing.T) {
 		}
 	})
 }
+
+// The first answer says that the value exceeds the reservation, and arrives after its submission has been replaced.
+func TestAnswerToReplacedSubmissionEnlargesReservation(t *testing.T) {
+	runSimulated(t, func(t *testing.T, c *simulatedCluster) {
+		const lag, valueBytes = 45 * time.Second, 20_000
+		require.Value(c.client.Submit(t.Context(), Transaction{Collection: "all", Operations: []Operation{Put("price", make([]byte, valueBytes))}}))
+		c.runLocked(func() { c.readLag = lag })
+		ctx, cancel := context.WithTimeout(t.Context(), 2*lag+time.Second)
+		defer cancel()
+		receipt, err := c.client.Submit(ctx, Transaction{Collection: "maker", Operations: []Operation{GetFrom("all", "price")}})
+		require.NoError(t, err)
+		if byteCount := len(receipt.Values[0].Data); byteCount != valueBytes {
+			t.Errorf("the value has %d bytes, expected %d", byteCount, valueBytes)
+		}
+	})
+}

@@ -123,10 +123,10 @@ func (t *route) resendRequest(r *request, now time.Time) {
 		t.sendRequest(r, now)
 		return
 	}
-	if t.removeRequest(r); isExpiring {
-		t.replaced.addRequest(r)
-	}
 	renewed := r.renew(r.calls)
+	if t.removeRequest(r); isExpiring {
+		t.replaced.addRequest(r, renewed)
+	}
 	renewed.timeoutCount, renewed.delayCount = r.timeoutCount, r.delayCount
 	// The window may be full of requests that were lost, so the renewed one keeps r's part of it.
 	t.enterWindow(renewed, now)
@@ -170,7 +170,7 @@ func (t *route) findAnswerableRequest(submissionID []byte) *request {
 	if r := t.findRequest(submissionID); r != nil || len(submissionID) != len(ledger.SubmissionID{}) {
 		return r
 	}
-	return t.replaced.requestByID[ledger.SubmissionID(submissionID)]
+	return t.replaced.requestByID[ledger.SubmissionID(submissionID)].request
 }
 
 // removeAnswered returns true to the first caller that verified a reply to r.

@@ -86,8 +86,9 @@ While a cluster that lags by 5 to 50 s has reads, all of that collection's reads
 
 The limit was in fact 30 s for the SDK, which [discarded later answers](../overload/late-answers-are-discarded.md). That is fixed.
 
-**Fixed for a submission that only reads,** while no other read raises the entry. The SDK signs it for five minutes, and voters keep its batch for as long. The batch still expires after 1,024 blocks.
+**Fixed for a submission that only reads,** while the lag is steady and no other read raises the entry. The SDK signs it for five minutes, and voters keep its batch for as long. The batch still expires after 1,024 blocks.
 In the simulator, such a read is answered within 10 s after a lag of 70 s, and the shard's writes take no longer than without a fault.
+That test writes the dependency every 467 ms. At a delay of 60 s and a write every 100 ms, the follower's window of 512 blocks makes the lag grow, to 126 s in one run, and a read has no receipt after 210 s.
 
 **No fix exists for a transaction that also writes, at a lag L above a minute.** Three promises exclude each other:
 

@@ -9,6 +9,9 @@ The simulator's client signs only once, so no scenario showed this.
 
 **Fix.** A replaced submission accepts an answer for 10 minutes, or until its transactions have ended. The SDK stops sending a request whose transactions have all ended.
 
+**First attempt.** It ignored a late answer of `not executed`. A model-run test found that a read of 20 KB at a lag of 38 s then never ended, because each successor reserved as little for its result.
+A late answer now withdraws the successor, and is handled like a prompt one.
+
 **Cost.** The SDK keeps the keys of up to 20 replaced submissions per request, without their bytes.
 
-**Test.** `TestAnswerToReplacedSubmissionCompletesTransaction`.
+**Tests.** `TestAnswerToReplacedSubmissionCompletesTransaction` and `TestAnswerToReplacedSubmissionEnlargesReservation`.

@@ -52,11 +52,17 @@ At 0.009, which is below what the load needs, the backlog stopped draining 25 s 
 **Fix.** If fewer than 2f+1 announcements are recent, the latest 2f+1 since the read arrived count. A seat of the reading collection that answers late is no stall for 5 s.
 A retry joins the batch that holds its submission. The first two rules affect no validity rule, and all apply to format 3.
 
-| At 0.009 cores, one run of each | Longest commit gap | Slowest read | After the load |
-|---|---|---|---|
-| Before | 90 s | 108 s | No drain until the limit was lifted |
-| After | 27 s | 48 s | Drained in under 20 s, at the limit |
-| Before, with writes instead of reads | 37 s | 60 s | Drained at the limit |
+These are all runs at such limits, on a machine whose load varied. The limit was lifted 60 s after the load.
+
+| Limit and load | Build | Longest commit gap, s | Slowest transaction, s | Drained at the limit |
+|---|---|---|---|---|
+| 0.009 cores, 45 s | Before | 90, 30 | 108, 58 | No, yes |
+| | After | 27, 23, 47 | 48, 50, 61 | Yes, in all three |
+| | Before, with writes instead of reads | 37 | 60 | Yes |
+| 0.008 cores, 30 s | Before | 54, 49 | 90, 80 | No, no |
+| | After | 42, 28 | 49, 31 | Yes, in both |
+
+The gaps remain long, as they are without reads. With 0.03 cores in bursts about a second apart, the slowest transaction took 10 and 13 s before, and 8 and 7 s after.
 
 **Cost.** An old announcement can make a leader propose a height that has become stale, which costs a leader change. The height is still one that the leader itself held 500 ms earlier, or a fixed bound.
 An origin keeps one map entry per unordered submission.
