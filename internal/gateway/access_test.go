@@ -188,3 +188,18 @@ func TestRoleThatTheProfileLacksDelaysNoWithdrawal(t *testing.T) {
 		}
 	}
 }
+
+func TestSharedTokenIsRefusedAndDelaysNoWithdrawal(t *testing.T) {
+	f := newReloadFixture(t)
+	withdrawn, shared := f.readAuthorization("ana"), f.readAuthorization("gateway")
+	f.writeFile("ben.token", string(require.Value(os.ReadFile(f.getPath("gateway.token")))))
+	require.NoError(t, os.Remove(f.getPath("ana.token")))
+	if err := f.reloaders[0].reload(); err == nil || !strings.Contains(err.Error(), "ben.token") {
+		t.Errorf("the reload has the error %v, expected one that names ben.token", err)
+	}
+	for authorization, isValid := range map[string]bool{withdrawn: false, shared: false, f.readAuthorization("ana"): true} {
+		if _, denial := f.authenticateToken(t.Context(), authorization); (denial == nil) != isValid {
+			t.Errorf("a token has the problem %v, and isValid is %t", denial, isValid)
+		}
+	}
+}

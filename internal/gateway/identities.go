@@ -80,6 +80,7 @@ func (g *gateway) loadIdentities(options *Options, watch watchFunc) error {
 
 // loadUsers sets s.usersFile and s.digestsByUser. It takes the content of an invalid file from previous.
 func (s *identitySet) loadUsers(options *Options, previous *identitySet, watch watchFunc) (err error) {
+	nameByDigest := map[tokenDigest]string{}
 	loadToken := func(name, path, subject string) {
 		digest, tokenErr := loadOrCreateToken(path, watch)
 		isKnown := tokenErr == nil
@@ -87,8 +88,12 @@ func (s *identitySet) loadUsers(options *Options, previous *identitySet, watch w
 			err = errors.Join(err, fmt.Errorf("%s: %w", subject, tokenErr))
 			digest, isKnown = previous.digestsByUser[name]
 		}
-		if isKnown {
-			s.digestsByUser[name] = digest
+		if otherName, isTaken := nameByDigest[digest]; isKnown && isTaken {
+			// Either file could be the wrong one, so the token is valid for neither.
+			delete(s.digestsByUser, otherName)
+			err = errors.Join(err, fmt.Errorf("the %s, in %s, is also another user's or the gateway's", subject, path))
+		} else if isKnown {
+			s.digestsByUser[name], nameByDigest[digest] = digest, name
 		}
 	}
 	loadToken("", options.TokenPath, "--token-file")
@@ -119,19 +124,17 @@ func (s *identitySet) loadProfile(path string, previous *identitySet, watch watc
 }
 
 // listUsers returns the user of each token. That of the profile's own client has no name.
-func (s *identitySet) listUsers() (map[tokenDigest]client.User, error) {
-	users := map[tokenDigest]client.User{s.digestsByUser[""]: {}}
-	for _, user := range s.usersFile.users {
-		digest, hasToken := s.digestsByUser[user.name]
-		if !hasToken {
-			continue
-		}
-		if _, isTaken := users[digest]; isTaken {
-			return nil, fmt.Errorf("the token of user %q, in %s, is also another user's or the gateway's", user.name, user.tokenPath)
-		}
-		users[digest] = s.usersFile.buildUser(user.name, user.roles)
+func (s *identitySet) listUsers() map[tokenDigest]client.User {
+	users := map[tokenDigest]client.User{}
+	if digest, hasToken := s.digestsByUser[""]; hasToken {
+		users[digest] = client.User{}
 	}
-	return users, nil
+	for _, user := range s.usersFile.users {
+		if digest, hasToken := s.digestsByUser[user.name]; hasToken {
+			users[digest] = s.usersFile.buildUser(user.name, user.roles)
+		}
+	}
+	return users
 }
 
 // reopenProfile returns p, which may be nil, if the file at path is unchanged.
@@ -165,12 +168,8 @@ func (p *openedProfile) hasRightsOf(earlier *openedProfile) bool {
 }
 
 // addCallers reuses the unchanged callers of previous, so that their streams continue.
-func (g *gateway) addCallers(next, previous *identitySet) error {
+func (g *gateway) addCallers(next, previous *identitySet) (err error) {
 	file := next.usersFile
-	users, err := next.listUsers()
-	if err != nil {
-		return err
-	}
 	newCaller := func(user client.User) *caller {
 		c := &caller{openedProfile: next.openedProfile, ledger: next.ledger, user: user}
 		c.revoked, c.revoke = context.WithCancel(g.stopping)
@@ -183,7 +182,7 @@ func (g *gateway) addCallers(next, previous *identitySet) error {
 		}
 	}
 	hasSameProfile := next.openedProfile == previous.openedProfile
-	for digest, user := range users {
+	for digest, user := range next.listUsers() {
 		if c := previous.callers[digest]; c != nil && hasSameProfile && reflect.DeepEqual(c.user, user) {
 			next.callers[digest] = c
 		} else if next.callers[digest] = newCaller(user); user.Name != "" {

@@ -8,7 +8,7 @@
 
 **Fix.** The reloader refuses a path that is not a regular file. An invalid file keeps only its own earlier content, and the others take effect.
 A model-run test then showed that a role which the profile lacks still kept deleted tokens valid. Both files now keep their earlier content then, but removed users and tokens are withdrawn.
-Two equal tokens still change nothing, since either could be the wrong one.
+A token that two files share is refused, since either could be the wrong one, and delays no other withdrawal (`TestSharedTokenIsRefusedAndDelaysNoWithdrawal`).
 
 **Cost.** A pipe is refused at the start too, where it worked until the first reload.
 
