@@ -170,13 +170,15 @@ func installNonClosedDependencies(n *Node) {
 	}).Install(n)
 }
 
-// installInventedDependencies names a block that is not committed, or a position at which none ends.
+// installInventedDependencies names a block that is not committed, a position at which none ends, or an entry that the collection lacks.
 func installInventedDependencies(n *Node) {
 	NewHeaderForgery(func(collection *ledger.Collection, header *wire.Header) {
 		if count := len(collection.Dependencies); count > 0 {
 			index := n.Random.IntN(count)
 			header.DependencyHeights[index] += drawElement[uint64](n.Random, 0, 1, 1<<60)
 			header.DependencyPositions[index]++
+		} else {
+			header.DependencyHeights, header.DependencyPositions = append(header.DependencyHeights, 1), append(header.DependencyPositions, 1)
 		}
 	}).Install(n)
 }
