@@ -167,3 +167,12 @@ Three others follow a recorded cost of a fix. `TestCallAppliesWhileTheOtherShard
 | The simulator's transfers | They accept two more refusals, which only a departure or its announcement can cause. Seeds below 33 submit neither |
 
 `.ci/run` runs every command that it ran before, with the same timeouts. Its two filters of the scenarios are complementary. A job's file stays unless that job has passed, and any such file fails the run.
+
+## A pruned outcome at the gateway, and an invented dependency
+
+The promise check with a retention failed once: a query of an outcome through the gateway got `receipt_pruned`, which is the documented answer. The check knew that error only from the SDK.
+It now gives both to `checkPrunedQuery`, which still requires that the retention was due.
+
+After other changes had shifted the random draws, no leader in `TestFixedSeeds` acted as `invented-dependencies`, which fails that test. The variant now also invents an entry in a collection that has no dependency. It acted 52 times in the same 500 seeds.
+
+`TestSuspensionRejectsEarlierCertificatesUntilItIsLifted` issues its earlier certificate an hour after the suspension's time, and its later one under the suspension. `TestRepeatedRestoreListsThePurgeThatStoppedTheExecutors` no longer waits for the next second.

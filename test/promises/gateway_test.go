@@ -212,7 +212,7 @@ func convertProblem(body []byte) error {
 	var problem struct{ Code string }
 	_ = json.Unmarshal(body, &problem) // Any other body has no code.
 	switch problem.Code {
-	case "history_pruned":
+	case "history_pruned", "receipt_pruned":
 		return client.ErrHistoryPruned
 	case "no_credential":
 		return client.ErrNoCredential
