@@ -61,5 +61,5 @@ On 32 cores that other jobs also used, CI took 1,912 s: 1,260 s for the tests, 2
 | `test/compatibility` (679 s) and `test/operations` (486 s) started late, in alphabetical order | They start first |
 | The race detector waited for two promise checks that leave most cores idle | It runs beside them |
 
-At most four packages with real timeouts run at once, as before whenever a simulated package had one of the five slots. A process of simulated tests now runs tests on a quarter of the cores, where it used all.
+At most four packages with real timeouts run at once, as before whenever a simulated package had one of the five slots. A process of simulated tests now runs parallel tests on a quarter of the cores, where it used all. `TestFixedSeeds` has its own workers, and still uses all.
 Marking each scenario as parallel was rejected, because every new test would have to do the same.
