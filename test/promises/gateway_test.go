@@ -158,7 +158,8 @@ func (a *attempt) postTransaction(ctx context.Context) {
 	a.result, a.Position, a.receiptFile = converted.result, converted.Position, problem.Outcome.Receipt
 	a.Dependencies = a.session.credential.selectCheckedEntries(converted.Dependencies)
 	a.Status = cmp.Or(map[int]client.Status{
-		http.StatusOK: client.StatusApplied, http.StatusConflict: client.StatusRefused, http.StatusGatewayTimeout: client.StatusUnknown,
+		http.StatusOK: client.StatusApplied, http.StatusConflict: client.StatusRefused,
+		http.StatusGatewayTimeout: client.StatusUnknown, http.StatusUnprocessableEntity: client.StatusUnknown,
 	}[response.StatusCode], client.StatusNotSent)
 }
 
@@ -280,6 +281,11 @@ func (s *session) readHTTPStream(ctx context.Context, q *query) error {
 	}
 	// The gateway aborts JSON lines at an error. checkPrunedQuery requires that this can have been the cause.
 	if q.Kind == queryHistory && errors.Is(lines.Err(), io.ErrUnexpectedEOF) {
+		// The last item lacks its closing brace, so that a caller behind a proxy notices the error.
+		var last jsonItem
+		if json.Unmarshal([]byte(lines.Text()+"}"), &last) == nil {
+			q.Items = append(q.Items, last.convertItem(q.Kind, q.Key))
+		}
 		return client.ErrHistoryPruned
 	}
 	return lines.Err()
