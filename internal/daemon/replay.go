@@ -25,23 +25,15 @@ func PrepareReplay(configPath string) error {
 	if err := CheckReplay(c.directory); err != nil {
 		return err
 	}
-	lockFile, err := acquireLock(c.config.DataDirectory)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = lockFile.Close() }()
-	store, err := pebblekv.Open(c.config.DataDirectory, selectStoreOptions(c.config))
-	if err != nil {
-		return err
-	}
-	if err = c.checkStoreOwner(store); err == nil && role == ledger.RoleExecutor {
-		// The replay writes each segment again before it deletes the old one.
-		err = getRepairReserve(c.config.DataDirectory).Release()
-	}
-	if err == nil {
-		err = RewindStore(store, role, c.directory)
-	}
-	return errors.Join(err, store.Close())
+	return c.useLockedStore(func(store *pebblekv.Store) error {
+		if role == ledger.RoleExecutor {
+			// The replay writes each segment again before it deletes the old one.
+			if err := getRepairReserve(c.config.DataDirectory).Release(); err != nil {
+				return err
+			}
+		}
+		return RewindStore(store, role, c.directory)
+	})
 }
 
 // CheckReplay returns an error if a retention may have deleted the start of one of the logs.

@@ -67,6 +67,11 @@ func (c configuration) useStoppedStore(use func(*pebblekv.Store) error) error {
 	if err := checkUser(c.config.DataDirectory); err != nil {
 		return err
 	}
+	return c.useLockedStore(use)
+}
+
+// useLockedStore is useStoppedStore without its checks of the role and the directory.
+func (c configuration) useLockedStore(use func(*pebblekv.Store) error) error {
 	lockFile, err := acquireLock(c.config.DataDirectory)
 	if err != nil {
 		return err
