@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,10 +10,17 @@ import (
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // Most blocks of the dependent precede the step back, so their timestamps are later than that of the base.
 func TestRestoreAfterStepBackResumesAfterEveryReadBelowBase(t *testing.T) {
+	require.NoError(t, checkMinResumeHeightAfterStepBack(t, 0))
+}
+
+// checkMinResumeHeightAfterStepBack returns an error if a restore may resume a dependent before its read below the installed base.
+// The dependent commits no block from the step back until stallDuration after the approval of the retention.
+func checkMinResumeHeightAfterStepBack(t *testing.T, stallDuration time.Duration) error {
 	s := startSingleNodeTiers(t, ledger.CurrentFormat, "a+b+c", "a+c")
 	all, dependent, n := s.FindCollection("a+b+c"), s.FindCollection("a+c"), s.GetNode(firstCluster.Executor(0))
 	s.commitBlocks(all, 1)
@@ -22,10 +30,18 @@ func TestRestoreAfterStepBackResumesAfterEveryReadBelowBase(t *testing.T) {
 	s.commitBlocks(all, 2)
 	s.removeAllBut(all, 1, 2)
 	s.setOrdererClocks(-100 * 24 * time.Hour)
+	s.isDropped = func(_ ledger.NodeID, message *wire.Message) bool {
+		return stallDuration > 0 && message.Collection == uint64(dependent.ID)
+	}
 	s.retainVersions(2*time.Second, 1, 2)
+	s.runFor(stallDuration)
+	s.isDropped = nil
 	s.requireNoError(s.RunUntil(10*time.Minute, "the erasure", func() bool { return s.getStatus(n.ID, all).ErasedPosition > 0 }))
 	report := require.Value(executor.ReportCollection(records.NewStore(n.Store.Clone()), n.Directory, n.Directory.FindCollection(dependent.ID)))
-	s.requireTrue(report.MinResumeHeight >= readHeight, "MinResumeHeight is %d, but block %d reads below the base", report.MinResumeHeight, readHeight)
+	if report.MinResumeHeight < readHeight {
+		return fmt.Errorf("MinResumeHeight is %d, but block %d reads below the base", report.MinResumeHeight, readHeight)
+	}
+	return nil
 }
 
 // Each backup directly follows the installation of a base, which the dependent passes without a read.

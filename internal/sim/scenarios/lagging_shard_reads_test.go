@@ -30,8 +30,8 @@ type lagLoad struct {
 
 const lagWriteInterval = 100 * time.Millisecond
 
-// startLagLoad delays the messages from senders to the orderers of lagging, and runs until that lag has built up.
-func (s *scenario) startLagLoad(dependency, reader *ledger.Collection, lagging ledger.ClusterID, lag time.Duration, senders ...ledger.ClusterID) *lagLoad {
+// startDelayedNodes starts the nodes, and delays the messages from senders to the orderers of lagging. It submits nothing.
+func (s *scenario) startDelayedNodes(dependency, reader *ledger.Collection, lagging ledger.ClusterID, lag time.Duration, senders ...ledger.ClusterID) *lagLoad {
 	l := &lagLoad{scenario: s, dependency: dependency, reader: reader, lagging: lagging, otherSource: dependency}
 	s.startNodes()
 	for _, sender := range senders {
@@ -41,6 +41,12 @@ func (s *scenario) startLagLoad(dependency, reader *ledger.Collection, lagging l
 			}
 		}
 	}
+	return l
+}
+
+// startLagLoad calls startDelayedNodes, starts the writes, and runs until the lag has built up.
+func (s *scenario) startLagLoad(dependency, reader *ledger.Collection, lagging ledger.ClusterID, lag time.Duration, senders ...ledger.ClusterID) *lagLoad {
+	l := s.startDelayedNodes(dependency, reader, lagging, lag, senders...)
 	// More blocks in flight would exceed the window of a follower, whose lag would then grow.
 	l.repeatUntilStopped(max(lagWriteInterval, lag/150), func() {
 		l.writes = append(l.writes, s.submitAdd(dependency.Committee[len(dependency.Committee)-1].Company, dependency, lagging.Shard))
@@ -281,4 +287,31 @@ func TestKnownBugLongLagStarvesReads(t *testing.T) {
 			require.ExpectFailure(t, violation, "has no receipt")
 		})
 	}
+}
+
+// The writes exceed the window of the lagging shard, which then gets one window of blocks per minute, so that its lag grows.
+// Between two windows, its origins reject the read as stalled. No other shard reads.
+// See journal/bugs/coupled-progress/lagging-shard-starves-reads.md.
+func TestKnownBugGrowingLagStarvesLoneRead(t *testing.T) {
+	t.Parallel()
+	const delay = 60 * time.Second
+	topology := sim.NewTopology(3, 0, 0, 0, "a+b", "a")
+	topology.CheckpointBytes = ledger.DefaultCheckpointBytes
+	s := newScenario(t, 0, topology)
+	shared, private := s.FindCollection("a+b"), s.FindCollection("a")
+	l := s.startDelayedNodes(shared, private, s.findClusterWithoutSeat(shared, private), delay, shared.Committee[0])
+	l.repeatUntilStopped(lagWriteInterval, func() { s.submitAdd(2, shared, l.lagging.Shard) })
+	l.runFor(delay + 2*time.Second)
+	read, freshHeight, initialLag := l.submitShardRead(1, private, shared, l.lagging.Shard), s.getTip(shared).Height, l.measureLag()
+	s.requireNoError(s.RunUntil(4*time.Minute, "the block that was last at the read", func() bool {
+		return s.getStatus(l.lagging.Executor(0), shared).Height >= freshHeight
+	}))
+	l.runFor(30 * time.Second)
+	s.requireTrue(l.measureLag() > initialLag, "the lag is %v, expected more than %v", l.measureLag(), initialLag)
+	require.NoError(t, l.checkWriteLatency(1, private, l.lagging.Shard, maxFaultFreeLatency))
+	var violation error
+	if read.Receipt == nil {
+		violation = fmt.Errorf("a read has no receipt 30 s after its shard has executed block %d, at a lag of %v", freshHeight, l.measureLag())
+	}
+	require.ExpectFailure(t, violation, "has no receipt")
 }

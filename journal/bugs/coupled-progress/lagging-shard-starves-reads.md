@@ -89,6 +89,7 @@ The limit was in fact 30 s for the SDK, which [discarded later answers](../overl
 **Fixed for a submission that only reads,** while the lag is steady and no other read raises the entry. The SDK signs it for five minutes, and voters keep its batch for as long. The batch still expires after 1,024 blocks.
 In the simulator, such a read is answered within 10 s after a lag of 70 s, and the shard's writes take no longer than without a fault.
 That test writes the dependency every 467 ms. At a delay of 60 s and a write every 100 ms, the follower's window of 512 blocks makes the lag grow, to 126 s in one run, and a read has no receipt after 210 s.
+The shard then gets one window per minute, and in between its origins reject the read as stalled. Of six reads at different times, with one orderer per cluster, three took 220 to 260 s and three had no receipt after 300 s.
 
 **No fix exists for a transaction that also writes, at a lag L above a minute.** Three promises exclude each other:
 
@@ -101,4 +102,4 @@ Those that write would then expire by the first promise, and one lagging cluster
 
 **Not attempted.** A longer block interval would let a read-only batch outlive a longer lag in a busy collection, but would delay each write by over 300 ms, also when another read makes that useless.
 
-**Tests.** `TestReadWaitsForLagOfOverOneMinute`, `TestOnlyDependencyReadWithoutWriteOutlivesOneMinute`, and `TestKnownBugLongLagStarvesReads` for the boundary.
+**Tests.** `TestReadWaitsForLagOfOverOneMinute`, `TestOnlyDependencyReadWithoutWriteOutlivesOneMinute`, `TestKnownBugLongLagStarvesReads` for the boundary, and `TestKnownBugGrowingLagStarvesLoneRead`.

@@ -24,3 +24,4 @@ It could still misjudge a block if the clocks stepped back by more than a retent
 **Cost.** Such a dependent gets one small transaction from each orderer every 5 minutes. A restarted executor waits for the next one, and an executor deletes nothing there while all orderers of its cluster run v0.3.0.
 
 **Tests.** `TestClockThatIsBehindReleasesNoVersionThatADependentReads`, `TestEveryShardErasesBesideDependentThatCannotRead`, `TestRestoreAfterStepBackResumesAfterEveryReadBelowBase` and `TestDependentPassesABaseOnlyByTheSameClock`.
+`TestKnownBugRestoreAfterStepBackInStalledDependentResumesTooEarly` shows the misjudged block, with a dependent that has no block for 10 minutes.

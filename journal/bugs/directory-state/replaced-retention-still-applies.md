@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Test.** `TestReplacedRetentionDoesNotCommit`.
+**Tests.** `TestReplacedRetentionDoesNotCommit`, and `TestKnownBugFaultyLeaderCommitsReplacedRetention` for the limit.
