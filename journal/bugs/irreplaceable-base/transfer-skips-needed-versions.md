@@ -18,4 +18,4 @@ An executor that has already skipped such versions needs an empty data directory
 **Cost.** A transfer copies the blocks that the peers keep, up to 1.4 retentions, instead of those after the certified base. Not measured.
 
 **Tests.** `TestTransferSkipsNoVersionThatADependentStillReads` and `TestRebuiltExecutorBecomesReadyWhileADependentPassesNoBase`.
-`TestKnownBugFaultyPeerMakesTransferSkipNeededVersions` shows the limit with a faulty peer, which then withholds its shares in the dependent. The three abandoned fetches have no test.
+`TestKnownBugFaultyPeerMakesTransferSkipNeededVersions` shows the limit with a faulty peer, which then withholds its shares in the dependent. `TestKnownBugAbandonedFetchesMakeTransferSkipNeededVersions` shows the other limit.
