@@ -83,6 +83,16 @@ func (t *Transfer) PreferSource(source ledger.NodeID) {
 	t.RetrySource(source)
 }
 
+// PreferBestSource is PreferSource for the first connected one of sources with the lowest score, if there is one.
+func (t *Transfer) PreferBestSource(sources []ledger.NodeID) {
+	f, now := t.fetcher, t.fetcher.clock.getElapsed()
+	if connected := slices.DeleteFunc(slices.Clone(sources), f.env.IsLinkDown); len(connected) > 0 {
+		t.PreferSource(slices.MinFunc(connected, func(a, b ledger.NodeID) int {
+			return cmp.Compare(f.getPeer(a).getScore(now), f.getPeer(b).getScore(now))
+		}))
+	}
+}
+
 // advanceAttempts times out, promotes and continues the attempts. It returns the time at which it must run again.
 func (t *Transfer) advanceAttempts(now time.Duration) time.Duration {
 	for _, a := range t.attempts {

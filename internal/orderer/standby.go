@@ -153,14 +153,8 @@ func (s *standby) handleResponse(source ledger.NodeID, response *wire.Message) e
 
 // preferNextWitness keeps a synchronization to f+1 round trips, however many partners there are.
 func (s *standby) preferNextWitness(cluster ledger.ClusterID) {
-	if s.witnesses[cluster].orderers == 0 || !s.transfer.IsActive() {
-		return
-	}
-	for _, id := range s.log.directory.ListOrderers(cluster) {
-		if !s.isWitness(id) && !s.log.env.IsLinkDown(id) {
-			s.transfer.PreferSource(id)
-			return
-		}
+	if s.witnesses[cluster].orderers != 0 && s.transfer.IsActive() {
+		s.transfer.PreferBestSource(slices.DeleteFunc(slices.Clone(s.log.directory.ListOrderers(cluster)), s.isWitness))
 	}
 }
 

@@ -36,3 +36,30 @@ func TestStandbyNeedsMoreThanOnePartnerOrderersWord(t *testing.T) {
 		s.requireReadSeesWrite(read, write)
 	})
 }
+
+// A paused orderer keeps its connections, so only the fetcher's score shows that it is no candidate for the next witness.
+func TestStandbyReadsBesidePausedOrdererOfEachPartner(t *testing.T) {
+	const maxLatency = 8 * time.Second
+	runSeed(t, 0, sim.NewTopology(2, 1, 0, 0, "a+b+c+d", "a"), func(s *scenario) {
+		shared, private := s.FindCollection("a+b+c+d"), s.FindCollection("a")
+		reader := private.Committee[0]
+		s.requireTrue(reader != shared.Committee[0], "one cluster has both seats")
+		s.startNodes()
+		write := s.submitAdd(2, shared, reader.Shard)
+		s.awaitReceipt(write)
+		for _, id := range s.Parameters.ListOrderers(shared.Committee[0]) {
+			s.GetNode(id).Crash(sim.KillProcess)
+		}
+		s.requireReadSeesWrite(s.submitShardRead(1, private, shared, reader.Shard), write)
+		for _, partner := range shared.Committee[1:] {
+			s.GetNode(partner.Orderer(0)).Host.Pause()
+		}
+		for range 12 {
+			s.runFor(1500 * time.Millisecond)
+			read := s.submitShardRead(1, private, shared, reader.Shard)
+			latency := s.awaitReceipt(read)
+			s.requireTrue(latency < maxLatency, "a read took %s of simulated time, expected under %s", latency, maxLatency)
+			s.requireReadSeesWrite(read, write)
+		}
+	})
+}
