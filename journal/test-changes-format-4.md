@@ -163,6 +163,7 @@ Three others follow a recorded cost of a fix. `TestCallAppliesWhileTheOtherShard
 | `TestOperationsBackUpAndRestore` | It repeats each backup until one counts in the metrics. A failed backup still fails the test at once |
 | `TestRepeatedRestoreListsThePurgeThatStoppedTheExecutors`, `TestSuspensionRejectsEarlierCertificatesUntilItIsLifted` | The first no longer waits for the next second, and the second has a clock that is an hour behind |
 | `TestRequestInProgressEndsOnlyWithItsToken` | Its imitated reload also keeps the users' file |
+| `TestKnownBugOrdererWithSlowDiskIsReadyButStopsItsCluster` | It became `TestClusterCommitsAtPaceOfRequiredOrdererWithSlowDisk`, with the same fault and limit, for four writes |
 | The simulator's monitor | It checks a vector against the members before the block, as voters do |
 | The simulator's transfers | They accept two more refusals, which only a departure or its announcement can cause. Seeds below 33 submit neither |
 

@@ -26,12 +26,19 @@ func (r *Replica) noteComplaint(voter ledger.NodeID, term uint64) {
 // honest. Otherwise a leader could stay by serving just enough voters promptly, and only its own cluster can
 // compare it with orderers at the same site. A member with too many faults can end only its own leaders' terms.
 func (r *Replica) joinComplaints() {
-	if timing.GetRemaining(complaintLifetime, r.complainedAt, r.env.Now()) > 0 {
+	if timing.GetRemaining(complaintLifetime, r.complainedAt, r.env.Now()) > 0 || r.isAwaitingOwnDisk() {
 		return
 	}
 	if max(r.countComplaints(r.Self.Cluster()), r.countComplaints(r.GetLeader().Cluster())) > r.committee.faults {
 		r.Complain()
 	}
+}
+
+// isAwaitingOwnDisk reports whether this voter's syncs alone would delay the term's first commit beyond the timeout of
+// voters with fast disks. If they need its votes, joining their complaints would end every term before that commit.
+// Its progress timer runs until then, so it still complains about a leader that fails.
+func (r *Replica) isAwaitingOwnDisk() bool {
+	return r.rules.Term > r.getCommittedTerm() && r.timeouts.getSyncTimeout() > r.timeouts.getLeaderTimeout()
 }
 
 func (r *Replica) countComplaints(cluster ledger.ClusterID) (count int) {

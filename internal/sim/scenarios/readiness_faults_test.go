@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
-	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/sim/simnet"
 )
@@ -179,20 +177,17 @@ func TestPendingWorkOfSplitShardIgnoresOtherShardsBlocks(t *testing.T) {
 	s.requireTrue(index >= 0 && earlier[index] == later[index], "the pending work has changed from %q to %q", earlier, later)
 }
 
-func TestKnownBugOrdererWithSlowDiskIsReadyButStopsItsCluster(t *testing.T) {
+// The other voters time out long before the slow one has synced its report and its two votes.
+func TestClusterCommitsAtPaceOfRequiredOrdererWithSlowDisk(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t, 0, newTopology(1, "a"))
-	collection, slow := s.FindCollection("a"), s.GetNode(firstCluster.Orderer(3))
+	collection := s.FindCollection("a")
 	s.startNodes()
-	slow.Host.JobDelay = 6 * time.Second
+	s.GetNode(firstCluster.Orderer(3)).Host.JobDelay = 6 * time.Second
 	s.writeToEachShard(collection, 2*node.ContributionTimeout)
-	wasReady := slow.GetStatus().Ready
 	s.GetNode(firstCluster.Orderer(2)).Crash(sim.KillProcess)
-	transaction := s.submitAdd(1, collection, 0)
-	s.runFor(time.Minute)
-	var violation error
-	if wasReady && transaction.Receipt == nil {
-		violation = errors.New("the slow orderer was ready, and a write has no receipt after a minute")
+	for range 4 {
+		transaction := s.submitAdd(1, collection, 0)
+		s.requireNoError(s.RunUntil(time.Minute, "a receipt", func() bool { return transaction.Receipt != nil }))
 	}
-	require.ExpectFailure(t, violation, "no receipt")
 }

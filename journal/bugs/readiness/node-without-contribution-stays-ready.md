@@ -26,8 +26,7 @@
 **Limits.** A disk that hangs, or a clock that steps, shows only after the next transaction. An executor of v0.3.0 takes no part in the check of links.
 A reload or a restart discards this evidence. A model-run test showed that `apply` then called such a node working, so it now names the cause from before the reload. `/readyz` still answers 200 until the node has found the cause again.
 
-**Open.** The same test showed that an orderer whose syncs take 3 to 6 s is ready, although its cluster commits nothing once it needs that orderer. A limit that low would also be reached on a busy machine, and why the cluster does not commit at that pace was not examined.
-`TestKnownBugOrdererWithSlowDiskIsReadyButStopsItsCluster` shows it, with a delay of every job in place of every sync.
+An orderer whose flushes take less than 20 s is ready. A cluster that needs it [commits at its pace](slow-voter-joins-complaints-about-its-own-delay.md).
 
 **Tests.** `TestNodeThatCouldReplaceNoPeerIsNotReady` has each fault and its end. `TestReadyClusterSurvivesAnyStopAfterAnyCutLink` cuts each kind of link, and stops each node that readiness permits.
 `TestExecutorsStayReadyBesideStoppedPeer` shows the boundary.
