@@ -45,7 +45,7 @@ func countBits(orderers uint32) int { return bits.OnesCount32(orderers) }
 
 // scheduleUpdate runs when this orderer's request, or a voter's knowledge of it, may have changed.
 func (h *versionHold) scheduleUpdate() {
-	if committed := h.log.history.committed; committed.GetRules().HasVersionHolds && committed.VersionRetention != nil && len(h.log.collection.Committee) > 1 {
+	if committed := h.log.history.committed; committed.VersionRetention != nil && len(h.log.collection.Committee) > 1 {
 		h.hasSent = false
 		h.backoff.Reset()
 		h.updateTimer.Reset(advanceDelay)
@@ -87,7 +87,11 @@ func (h *versionHold) isInherited() bool {
 // sendRequest tells the voters what this orderer needs, and repeats that while the log differs from it.
 func (h *versionHold) sendRequest() {
 	log := h.log
+	// listLateMembers also saves the started members, which FindUnprotectedSeat needs in a format without holds.
 	isRequested := len(h.listLateMembers()) > 0 || h.isInherited()
+	if !log.history.committed.GetRules().HasVersionHolds {
+		return
+	}
 	isHeld := log.history.committed.HoldsVersions()
 	if isRequested != isHeld || !h.hasSent && (isRequested || h.isRequested) {
 		h.isRequested, h.hasSent = isRequested, true

@@ -199,6 +199,23 @@ func TestOutageOfAStartedMemberDelaysNoRead(t *testing.T) {
 	})
 }
 
+// The collection is empty, so only the saved record distinguishes d from a founder that has not started.
+func TestOutageOfAStartedMemberDelaysNoFirstRead(t *testing.T) {
+	runInFormats3And4(t, func(t *testing.T, format ledger.Format) {
+		s := startSingleNodeTiers(t, format, "a+b+c+d+e", "a+b+c+d")
+		all, orders := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c+d")
+		s.retainVersionsOf(all)
+		s.runFor(2 * time.Second)
+		s.stopCompany(4)
+		for _, company := range []ledger.CompanyID{1, 2, 3} {
+			n := s.GetNode(ledger.ClusterID{Company: company}.Orderer(0))
+			n.Crash(sim.KillProcess)
+			n.Restart()
+		}
+		s.requireApplied(s.submitCopy(1, orders, all))
+	})
+}
+
 // e joins after the approval of the retention, so its orderers without a seat have never connected to another company.
 func TestHoldStartsAndEndsWithSeveralShards(t *testing.T) {
 	t.Parallel()
