@@ -41,10 +41,10 @@ a stop that one faulty node can cause, and a discarded store without damage. It 
 | [A transfer fetches the oldest base](bugs/irreplaceable-base/transfer-skips-needed-versions.md) | **Holds within its stated limits.** One of those needs a faulty peer and a stopped one, and so exceeds the fault bound. Three abandoned fetches need no fault | Each end of the survey; that a fetched base is certified | Restores from salvaged records |
 | [A later retention withdraws an earlier one](bugs/directory-state/replaced-retention-still-applies.md) | **Holds for up to three members,** as it states. It changes only offers and votes, and no rule of validity | Each use of `IsWithdrawn`; the limit of an offer; that no leader can add `ends_hold` to a header | A leader of v0.3.0 |
 | [A call checks its earlier shard](bugs/retry-identity/modified-client-executes-call-again.md) | **Holds.** All members compute the same shards, since the last join's position hides the sources that an added member lacks. Format 3 ignores the request's new field | Restarts; joins; the ninth upgrade; several contracts; unbound calls, which check all shards; that no scratch value outlives a transaction | Staged values |
-| [One verdict for all variants](bugs/stale-copies/variants-of-returned-goods-never-settle.md) | **Holds in format 4.** A variant that the destination accepted in format 3 may have no record of its nonce, so a restored copy's other variant can still arrive after the upgrade | That executors of format 3 use no delivery option, and send no follow-up; one faulty signer, which can only cause a rejection | The order of forwarded verdicts |
+| [One verdict for all variants](bugs/stale-copies/variants-of-returned-goods-never-settle.md) | **Holds in format 4.** A variant that the destination accepted in format 3 may have no record of its nonce, so a restored copy's other variant can still arrive after the upgrade | That executors of format 3 use no delivery option, and send no follow-up; that only a forwarded verdict can name another variant; one faulty signer, which can only cause a rejection | The order of forwarded verdicts |
 | [Refunds after a signer's removal from the source](bugs/stale-copies/removed-signer-strands-transfers.md) | **Holds.** An attested message has a later marker in the parent's state, or a removed sender, and either prevents its refund | Messages of format 3; the list of removed members; that the SDK of v0.3.0 repeats a query without a path | That the other members always keep that parent |
 | [Reads that allow stale data](bugs/stalled-reads/isolation-blocks-override.md) | **Holds.** A faulty origin that sets the flag in format 3 splits only the votes for its own batch, since a certificate keeps its summary's bytes | Blocks with both kinds of read; malformed extensions; the summary's size limit | Liveness in a mixed cluster |
-| [A copy from the last second](bugs/lost-votes/identity-file-misses-two-copies.md) | **Holds.** A false detection costs a recovery of the votes, and discards no store | That the check precedes the opening of the store; that an absent file counts as unchanged | Real tools and power losses |
+| [A copy from the last second](bugs/lost-votes/identity-file-misses-two-copies.md) | **Holds, after two corrections.** This review at first missed that the commands for a stopped node opened its store without the check. A false detection costs a recovery of the votes, and discards no store | Each place that opens a node's store; that an absent file counts as unchanged | Real tools and power losses |
 | [A start verifies the database](bugs/disk-damage/ready-node-lacks-blob-file.md) | **Holds.** An error counts only if the file is still in use afterwards. A lack of descriptors or permissions is no corruption | Concurrent compactions; excised tables; a backup's check of a manifest that Pebble is removing | The time of a start on a slow disk |
 
 | Claim that no fix exists | Verdict |

@@ -143,11 +143,11 @@ Its replacement requires that the hold outlast 60 days, and that the company's a
 
 ## A second review
 
-A model that wrote none of the changes from "The scrub's test" on has compared each changed test with its earlier text. It found no changed seed, and no raised limit. Two tests require less than before:
+A model that wrote none of the changes from "The scrub's test" to here has compared each changed test with its earlier text. It found no changed seed, and no raised limit. Two tests require less than before:
 
 | Test | Verdict |
 |---|---|
-| `TestKnownBugLongLagStarvesReads` | **Its workload has changed, and the former one still shows the bug.** In one run of format 4 with a delay of 60 s and a write every 100 ms, a lone read had no receipt after 210 s. The lag had grown from 70 to 126 s. No test runs that case now, and `TestReadWaitsForLagOfOverOneMinute` covers only a steady lag. The tests with lags of up to 15 s keep their interval |
+| `TestKnownBugLongLagStarvesReads` | **Its workload has changed, and the former one still shows the bug.** In one run of format 4 with a delay of 60 s and a write every 100 ms, a lone read had no receipt after 210 s. The lag had grown from 70 to 126 s. `TestKnownBugGrowingLagStarvesLoneRead` has since restored that workload, and `TestReadWaitsForLagOfOverOneMinute` covers only a steady lag. The tests with lags of up to 15 s keep their interval |
 | `TestIsolatedMemberReadsNoStalePosition` | **Weaker, since the fix was undone in format 3,** where an isolated company reads stale data as in v0.3.0. It is unchanged in format 4 |
 
 Three others follow a recorded cost of a fix. `TestCallAppliesWhileTheOtherShardIsPaused` and `TestSearchEndsWithTheOutcomesOfFormat2` no longer require that a moved call is independent of its earlier shard for 25 hours.
@@ -183,3 +183,13 @@ After other changes had shifted the random draws, no leader in `TestFixedSeeds` 
 At ca8fc56d, `TestFixedSeeds` failed although every seed passed, because the variant `invented-dependencies` had acted in none. It acts only while its orderer leads a collection with dependencies.
 It had acted in 3 of the 500 seeds at d74d6d2a, and acts in 9 of the seeds from 501 to 1,300, so it still works.
 The test runs the same 500 seeds. While a required counter is zero, it now adds 50 more at a time, up to 1,000, with the same checks. Every counter is still required, but within 1,000 seeds instead of 500.
+
+## A review of the last two sections
+
+The same model has read these changes too.
+
+| Change | Verdict |
+|---|---|
+| `TestFixedSeeds` | **Its limit for coverage is weaker:** 1,000 seeds instead of 500, and `invented-dependencies` can now count by a simpler forgery. The checks of safety and progress still cover the same 500 seeds, and every added one. `TestLeaderWithInvalidVectorIsReplaced` still requires the earlier forgery |
+| The promise check's reading of the gateway | As strict as for the SDK. It now treats status 422 as an unknown outcome, and keeps the last item of an aborted history |
+| `TestClosedSourceReturnsGoodsAfterItsCopiesHaveSentDifferentData` | Stricter: its handler reads a record, so that both rejections must be forwarded. Its expected results are unchanged |
