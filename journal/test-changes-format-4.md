@@ -182,7 +182,7 @@ After other changes had shifted the random draws, no leader in `TestFixedSeeds` 
 
 At ca8fc56d, `TestFixedSeeds` failed although every seed passed, because the variant `invented-dependencies` had acted in none. It acts only while its orderer leads a collection with dependencies.
 It had acted in 3 of the 500 seeds at d74d6d2a, and acts in 9 of the seeds from 501 to 1,300, so it still works.
-The test runs the same 500 seeds. While a required counter is zero, it now adds 50 more at a time, up to 1,000, with the same checks. Every counter is still required, but within 1,000 seeds instead of 500.
+Adding seeds until every counter is covered, up to 1,000, was tried and undone, since it raised the test's limit.
 
 ## A review of the last two sections
 
@@ -190,6 +190,6 @@ The same model has read these changes too.
 
 | Change | Verdict |
 |---|---|
-| `TestFixedSeeds` | **Its limit for coverage is weaker:** 1,000 seeds instead of 500, and `invented-dependencies` can now count by a simpler forgery. The checks of safety and progress still cover the same 500 seeds, and every added one. `TestLeaderWithInvalidVectorIsReplaced` still requires the earlier forgery |
+| `TestFixedSeeds` | `invented-dependencies` can now count by a simpler forgery. The limit of 1,000 seeds was weaker too, and has been undone. `TestLeaderWithInvalidVectorIsReplaced` still requires the earlier forgery |
 | The promise check's reading of the gateway | As strict as for the SDK. It now treats status 422 as an unknown outcome, and keeps the last item of an aborted history |
 | `TestClosedSourceReturnsGoodsAfterItsCopiesHaveSentDifferentData` | Stricter: its handler reads a record, so that both rejections must be forwarded. Its expected results are unchanged |

@@ -22,9 +22,10 @@ func runSeedTest(t *testing.T, seed uint64, options Options) {
 	})
 }
 
-// checkSeeds adds the counters of seedCount consecutive seeds to totals.
-func checkSeeds(t *testing.T, firstSeed uint64, seedCount int, totals Counters) {
-	for result := range RunSeeds(t.Context(), firstSeed, seedCount, runtime.GOMAXPROCS(0), Options{}) {
+func TestFixedSeeds(t *testing.T) {
+	require.SkipIfShort(t)
+	totals := Counters{}
+	for result := range RunSeeds(t.Context(), 1, fixedSeedCount, runtime.GOMAXPROCS(0), Options{}) {
 		totals.Add(result.Counters)
 		if result.Err != nil {
 			t.Errorf("seed %d: %s\n%v", result.Seed, result.Topology, result.Err)
@@ -33,12 +34,6 @@ func checkSeeds(t *testing.T, firstSeed uint64, seedCount int, totals Counters) 
 			t.Errorf("seed %d has %d receipts, expected at least %d", result.Seed, count, MinTransactionCount)
 		}
 	}
-}
-
-func TestFixedSeeds(t *testing.T) {
-	require.SkipIfShort(t)
-	totals := Counters{}
-	checkSeeds(t, 1, fixedSeedCount, totals)
 	expectedNames := []string{
 		"client/repeated receipt", "client/REJECTION_REASON_OVERLOADED", "client/REJECTION_REASON_MINIMUM_NOT_REACHED",
 		"event/block fetched", "event/checkpoint", "event/leader change", "event/slice request", "event/state transfer page",
@@ -71,15 +66,9 @@ func TestFixedSeeds(t *testing.T) {
 	for _, variant := range byzantine.ClientVariants {
 		expectedNames = append(expectedNames, GetActCounterName(ledger.RoleClient, variant.Name))
 	}
-	// Some variants act in about one seed of 100, and each change to a protocol selects those seeds anew.
-	const extraSeedCount, maxSeedCount = 50, 2 * fixedSeedCount
-	seedCount := fixedSeedCount
 	for _, name := range expectedNames {
-		for ; totals[name] == 0 && seedCount < maxSeedCount; seedCount += extraSeedCount {
-			checkSeeds(t, uint64(seedCount+1), extraSeedCount, totals)
-		}
 		if totals[name] == 0 {
-			t.Errorf("counter %q is 0 after %d seeds", name, seedCount)
+			t.Errorf("counter %q is 0 after %d seeds", name, fixedSeedCount)
 		}
 	}
 }
