@@ -48,6 +48,9 @@ func describeRetention(retention company.Retention, revision uint32) string {
 	}
 	if versions := retention.Versions; versions != nil && revision > 0 {
 		text += fmt.Sprintf(" Every member must approve the same --versions and --purgers with --revision %d.", revision)
+		if revision > 1 {
+			text += " An earlier revision that your nodes have received can still apply until this one does."
+		}
 		if *versions > 0 && *versions < ledger.OutcomeRetention {
 			text += " A retry that comes later than --versions does not execute again, but gets no receipt."
 		}

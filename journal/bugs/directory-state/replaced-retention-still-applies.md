@@ -12,6 +12,10 @@
 
 **Limit.** The signature stays valid. With four or more members, a quorum can omit the company, so a faulty leader that gets the signature from one of its orderers can still commit the change.
 
+**Why no rule removes the limit.** Take two runs in which the company has signed revision 1, and its messages are then delayed. In one run it also signs revision 2. The other members receive the same messages in both.
+In the run without revision 2 they must commit revision 1, since a quorum must progress without one member. They therefore commit it in the other run too. Requiring the company's vote on that block only moves the last
+moment of a withdrawal to that vote, which a leader can also hold back. Only the commit of a later revision ends an earlier one. `cordon collection retain` and the manual say so, and claim no withdrawal.
+
 **Cost.** None.
 
-**Tests.** `TestReplacedRetentionDoesNotCommit`, and `TestKnownBugFaultyLeaderCommitsReplacedRetention` for the limit.
+**Tests.** `TestReplacedRetentionDoesNotCommit`, `TestRetainStatesThatAnEarlierRevisionCanApply`, and `TestKnownBugFaultyLeaderCommitsReplacedRetention` for the limit.
