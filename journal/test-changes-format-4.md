@@ -198,3 +198,8 @@ The same model has read these changes too.
 
 That reproducer closes two collections of a cycle one after the other, which the command now refuses. The port repeats a refused closure with `--together` if the error says so, and has the same verdict.
 It passes at 74ed165b, and shows the bug at 1c64d1d2. The model that ported it had not written the fix.
+
+## Lost requests for a base
+
+`TestLostPartRequestsMakeTransferSkipNoNeededVersion` replaces an expected failure, which lost every request for the oldest base and still required the transfer to end. Only a transfer that skips the needed versions can do that.
+The losses now end after the same 10 minutes. The test then requires the transfer and the same receipt. It fails without the fix.

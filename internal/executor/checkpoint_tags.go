@@ -81,3 +81,13 @@ func (h *tagHistory) findPrecedingHeight(reader ledger.CollectionID, readerHeigh
 	}
 	return 0
 }
+
+// findFirstSighting returns the first sighting in reader of a checkpoint at or after sourceHeight, or the zero value.
+func (h *tagHistory) findFirstSighting(reader ledger.CollectionID, sourceHeight uint64) tagSighting {
+	for _, sighting := range h.sightings[reader] {
+		if sighting.sourceHeight >= sourceHeight {
+			return sighting
+		}
+	}
+	return tagSighting{}
+}

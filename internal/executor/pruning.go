@@ -43,6 +43,9 @@ type pruningRound struct {
 	readerIndex   int
 	checkedHeight uint64
 	hasPassed     bool
+	// passedHeight is then that of its earliest block that is known to have passed. readerHeights has those of the earlier dependents.
+	passedHeight  uint64
+	readerHeights []*wire.ReaderHeight
 	// isDeferred is the last result of export.IsBaseDeferred. A later base then replaces the target.
 	isDeferred bool
 	// isReadByRemoved is the last result of canRemovedMembersRead.
@@ -82,6 +85,10 @@ func (p *pipeline) advancePruning() {
 			}
 			return
 		}
+		if reader != p {
+			passed := &wire.ReaderHeight{Reader: uint64(reader.worker.collection.ID), Height: s.passedHeight, BaseHeight: s.target.Height}
+			s.readerHeights = append(s.readerHeights, passed)
+		}
 		s.readerIndex, s.checkedHeight, s.hasPassed, s.isReadByRemoved = s.readerIndex+1, 0, false, false
 		s.pollTimer.Stop()
 	}
@@ -104,6 +111,7 @@ func (p *pipeline) checkReader(reader *pipeline) bool {
 	if height := reader.storedCheckpointHeight; height > s.checkedHeight && (reader != p || height >= s.certifiedHeight) {
 		target, lastHeight, hasPassed, isDeferred, isReadByRemoved := s.target, p.progress.height, false, false, false
 		precedingHeight := min(p.tagHistory.findPrecedingHeight(reader.worker.collection.ID, height), lastHeight)
+		sighting, passedHeight := p.tagHistory.findFirstSighting(reader.worker.collection.ID, target.Base.Height), height
 		s.hasJob, s.checkedHeight = true, height
 		p.runRepeatableJob(func() error {
 			header, err := reader.worker.loadHeaderWithVector(height)
@@ -118,9 +126,13 @@ func (p *pipeline) checkReader(reader *pipeline) bool {
 			if err == nil && !isDeferred {
 				hasPassed, err = p.worker.hasPassedBase(header, last.ParsedHeader, precedingHeight, target)
 			}
+			if hasPassed && sighting.readerHeight < height && p.worker.hasPassedAtSighting(reader.worker, last.ParsedHeader, sighting) {
+				passedHeight = sighting.readerHeight
+			}
 			return err
 		}, func(uint64) {
 			s.hasJob, s.hasPassed, s.isDeferred, s.isReadByRemoved = false, hasPassed, isDeferred, isReadByRemoved
+			s.passedHeight = passedHeight
 			p.advance()
 		})
 	}
@@ -137,8 +149,30 @@ func (w *worker) hasPassedBase(header, last *ledger.Header, precedingHeight uint
 	if position, _ := header.GetVector().FindPosition(w.collection.ID); position >= base.Base.Position {
 		return true, nil
 	}
-	// The deletion does not rely on the timestamps. It waits for them so that a restore accepts the dependent's checkpoint.
-	if precedingHeight < base.Base.Height || w.mayBeReadAfter(header, last) || !isAfterScheduling(header, header, last, base) {
+	// The deletion does not rely on the timestamps. It waits for them so that a restore by v0.3.0 accepts the dependent's checkpoint.
+	if precedingHeight < base.Base.Height || !isAfterScheduling(header, header, last, base) {
+		return false, nil
+	}
+	return w.isUnreadableAfter(header, last, precedingHeight)
+}
+
+// hasPassedAtSighting reports whether the block of reader with sighting, which may be the zero value, is stored and has passed
+// the bases that were scheduled before the tagged checkpoint. A restore can then resume from before the reader's last checkpoint.
+func (w *worker) hasPassedAtSighting(reader *worker, last *ledger.Header, sighting tagSighting) bool {
+	if sighting.readerHeight == 0 {
+		return false
+	}
+	header, err := reader.loadHeaderWithVector(sighting.readerHeight)
+	if err != nil {
+		return false
+	}
+	isUnreadable, err := w.isUnreadableAfter(header, last, sighting.sourceHeight)
+	return err == nil && isUnreadable
+}
+
+// isUnreadableAfter reports whether mayBeReadAfter is false both for last and for this collection's block at precedingHeight.
+func (w *worker) isUnreadableAfter(header, last *ledger.Header, precedingHeight uint64) (bool, error) {
+	if w.mayBeReadAfter(header, last) {
 		return false, nil
 	}
 	preceding, err := w.loadRecordWithoutWrites(precedingHeight)
@@ -287,9 +321,9 @@ func (w *worker) runInstallationStep(round *pruningRound) (isComplete bool, err 
 	id := uint64(w.collection.ID)
 	switch {
 	case w.getBase().GetHeight() == round.target.Height:
-		return true, w.store.ReleaseBase(id, round.target.Height)
+		return true, w.store.ReleaseBase(id, round.target.Height, round.readerHeights)
 	case round.installer == nil:
-		round.installer, err = w.store.NewBaseInstaller(id, round.target)
+		round.installer, err = w.store.NewBaseInstaller(id, round.target, round.readerHeights...)
 		return false, err
 	default:
 		return round.installer.RunStep()

@@ -68,14 +68,14 @@ func findMinResumeHeight(store *records.Store, directory *ledger.Directory, coll
 	}
 	minHeight, bases := ownBase.GetBase().GetHeight(), map[ledger.CollectionID]dependencyBase{}
 	for _, id := range collection.Supersets {
-		if base, err := store.ReadBase(uint64(id)); err != nil {
+		if history, err := store.ReadHistoryState(uint64(id)); err != nil {
 			return 0, err
-		} else if base != nil {
+		} else if base := history.GetGap().GetSnapshot(); base.GetBase() != nil {
 			last, err := newStoreReader(store, directory, directory.FindCollection(id)).loadLastHeader()
 			if err != nil {
 				return 0, err
 			}
-			bases[id] = dependencyBase{base, last}
+			bases[id] = dependencyBase{base, history, last}
 		}
 	}
 	if len(bases) == 0 {
@@ -85,10 +85,24 @@ func findMinResumeHeight(store *records.Store, directory *ledger.Directory, coll
 	return max(minHeight, height), err
 }
 
-// dependencyBase is the installed base of a dependency, and the result of its loadLastHeader.
+// dependencyBase is the installed base of a dependency, the state that holds it, and the result of its loadLastHeader.
 type dependencyBase struct {
-	base *wire.Snapshot
-	last *ledger.Header
+	base    *wire.Snapshot
+	history *wire.HistoryState
+	last    *ledger.Header
+}
+
+// mayBeReadBelowBy reports whether a dependent's header, whose entry is below the base, may read that entry.
+// dependentLast ends the dependent's log.
+func (d dependencyBase) mayBeReadBelowBy(header, dependentLast *ledger.Header) bool {
+	for _, passed := range d.history.ReaderHeights {
+		if passed.Reader == header.Collection && passed.BaseHeight >= d.base.Height {
+			return header.Height <= passed.Height
+		}
+	}
+	// No dependent is known to have passed a fetched base before its release. Version 0.3.0 released a base without storing
+	// the heights. A read makes its entry fresh, so a block from after the scheduling has a lower entry only if it reads nothing.
+	return d.history.ReleasedHeight < d.base.Height || !isAfterScheduling(header, dependentLast, d.last, d.base)
 }
 
 // newStoreReader returns a worker that can only load block records.
@@ -129,9 +143,8 @@ func (w *worker) findLastReadBelowBases(bases map[ledger.CollectionID]dependency
 			return false
 		}
 		for id, dependency := range bases {
-			// A read makes its entry fresh, so a block from after the scheduling has a lower entry only if it reads nothing.
 			position, _ := header.GetVector().FindPosition(id)
-			if position < dependency.base.Base.Position && !isAfterScheduling(header, last, dependency.last, dependency.base) {
+			if position < dependency.base.Base.Position && dependency.mayBeReadBelowBy(header, last) {
 				return false
 			}
 		}

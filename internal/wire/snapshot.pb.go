@@ -290,8 +290,10 @@ type HistoryState struct {
 	ReleasedHeight uint64 `protobuf:"varint,4,opt,name=released_height,json=releasedHeight,proto3" json:"released_height,omitempty"`
 	// No file holds a version that was replaced at or before this position.
 	ErasedPosition uint64 `protobuf:"varint,5,opt,name=erased_position,json=erasedPosition,proto3" json:"erased_position,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// One entry for each dependent at the last release. Version 0.3.0 stores none, and keeps those of an earlier base.
+	ReaderHeights []*ReaderHeight `protobuf:"bytes,6,rep,name=reader_heights,json=readerHeights,proto3" json:"reader_heights,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryState) Reset() {
@@ -359,6 +361,74 @@ func (x *HistoryState) GetErasedPosition() uint64 {
 	return 0
 }
 
+func (x *HistoryState) GetReaderHeights() []*ReaderHeight {
+	if x != nil {
+		return x.ReaderHeights
+	}
+	return nil
+}
+
+// ReaderHeight says that no block of reader after height reads below the base at base_height.
+type ReaderHeight struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reader        uint64                 `protobuf:"fixed64,1,opt,name=reader,proto3" json:"reader,omitempty"`
+	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	BaseHeight    uint64                 `protobuf:"varint,3,opt,name=base_height,json=baseHeight,proto3" json:"base_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReaderHeight) Reset() {
+	*x = ReaderHeight{}
+	mi := &file_cordon_v1_snapshot_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReaderHeight) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReaderHeight) ProtoMessage() {}
+
+func (x *ReaderHeight) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_snapshot_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReaderHeight.ProtoReflect.Descriptor instead.
+func (*ReaderHeight) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_snapshot_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReaderHeight) GetReader() uint64 {
+	if x != nil {
+		return x.Reader
+	}
+	return 0
+}
+
+func (x *ReaderHeight) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ReaderHeight) GetBaseHeight() uint64 {
+	if x != nil {
+		return x.BaseHeight
+	}
+	return 0
+}
+
 // HistoryGap names the blocks that an executor lacks before an installed snapshot.
 type HistoryGap struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -377,7 +447,7 @@ type HistoryGap struct {
 
 func (x *HistoryGap) Reset() {
 	*x = HistoryGap{}
-	mi := &file_cordon_v1_snapshot_proto_msgTypes[4]
+	mi := &file_cordon_v1_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +459,7 @@ func (x *HistoryGap) String() string {
 func (*HistoryGap) ProtoMessage() {}
 
 func (x *HistoryGap) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_snapshot_proto_msgTypes[4]
+	mi := &file_cordon_v1_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +472,7 @@ func (x *HistoryGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryGap.ProtoReflect.Descriptor instead.
 func (*HistoryGap) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_cordon_v1_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HistoryGap) GetSnapshot() *Snapshot {
@@ -458,7 +528,7 @@ type BlockRange struct {
 
 func (x *BlockRange) Reset() {
 	*x = BlockRange{}
-	mi := &file_cordon_v1_snapshot_proto_msgTypes[5]
+	mi := &file_cordon_v1_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +540,7 @@ func (x *BlockRange) String() string {
 func (*BlockRange) ProtoMessage() {}
 
 func (x *BlockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_snapshot_proto_msgTypes[5]
+	mi := &file_cordon_v1_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +553,7 @@ func (x *BlockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRange.ProtoReflect.Descriptor instead.
 func (*BlockRange) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BlockRange) GetBase() *ChainPoint {
@@ -512,7 +582,7 @@ type ChainPoint struct {
 
 func (x *ChainPoint) Reset() {
 	*x = ChainPoint{}
-	mi := &file_cordon_v1_snapshot_proto_msgTypes[6]
+	mi := &file_cordon_v1_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +594,7 @@ func (x *ChainPoint) String() string {
 func (*ChainPoint) ProtoMessage() {}
 
 func (x *ChainPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_snapshot_proto_msgTypes[6]
+	mi := &file_cordon_v1_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +607,7 @@ func (x *ChainPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainPoint.ProtoReflect.Descriptor instead.
 func (*ChainPoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChainPoint) GetHeight() uint64 {
@@ -572,7 +642,7 @@ type LogRange struct {
 
 func (x *LogRange) Reset() {
 	*x = LogRange{}
-	mi := &file_cordon_v1_snapshot_proto_msgTypes[7]
+	mi := &file_cordon_v1_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +654,7 @@ func (x *LogRange) String() string {
 func (*LogRange) ProtoMessage() {}
 
 func (x *LogRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_snapshot_proto_msgTypes[7]
+	mi := &file_cordon_v1_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +667,7 @@ func (x *LogRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRange.ProtoReflect.Descriptor instead.
 func (*LogRange) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogRange) GetStart() int64 {
@@ -626,7 +696,7 @@ type BaseOrigin struct {
 
 func (x *BaseOrigin) Reset() {
 	*x = BaseOrigin{}
-	mi := &file_cordon_v1_snapshot_proto_msgTypes[8]
+	mi := &file_cordon_v1_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +708,7 @@ func (x *BaseOrigin) String() string {
 func (*BaseOrigin) ProtoMessage() {}
 
 func (x *BaseOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_snapshot_proto_msgTypes[8]
+	mi := &file_cordon_v1_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +721,7 @@ func (x *BaseOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BaseOrigin.ProtoReflect.Descriptor instead.
 func (*BaseOrigin) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BaseOrigin) GetPosition() uint64 {
@@ -688,7 +758,7 @@ type VersionHorizon struct {
 
 func (x *VersionHorizon) Reset() {
 	*x = VersionHorizon{}
-	mi := &file_cordon_v1_snapshot_proto_msgTypes[9]
+	mi := &file_cordon_v1_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +770,7 @@ func (x *VersionHorizon) String() string {
 func (*VersionHorizon) ProtoMessage() {}
 
 func (x *VersionHorizon) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_snapshot_proto_msgTypes[9]
+	mi := &file_cordon_v1_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +783,7 @@ func (x *VersionHorizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionHorizon.ProtoReflect.Descriptor instead.
 func (*VersionHorizon) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VersionHorizon) GetEarliest() *HorizonPoint {
@@ -742,7 +812,7 @@ type HorizonPoint struct {
 
 func (x *HorizonPoint) Reset() {
 	*x = HorizonPoint{}
-	mi := &file_cordon_v1_snapshot_proto_msgTypes[10]
+	mi := &file_cordon_v1_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +824,7 @@ func (x *HorizonPoint) String() string {
 func (*HorizonPoint) ProtoMessage() {}
 
 func (x *HorizonPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_snapshot_proto_msgTypes[10]
+	mi := &file_cordon_v1_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +837,7 @@ func (x *HorizonPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HorizonPoint.ProtoReflect.Descriptor instead.
 func (*HorizonPoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HorizonPoint) GetHeight() uint64 {
@@ -818,14 +888,20 @@ const file_cordon_v1_snapshot_proto_rawDesc = "" +
 	"\x04cost\x18\x02 \x01(\x04R\x04cost\x12\x19\n" +
 	"\bnext_key\x18\x03 \x01(\fR\anextKey\x12#\n" +
 	"\rnext_position\x18\x04 \x01(\x04R\fnextPosition\x12\x17\n" +
-	"\alog_end\x18\x05 \x01(\x03R\x06logEnd\"\xda\x01\n" +
+	"\alog_end\x18\x05 \x01(\x03R\x06logEnd\"\x9a\x02\n" +
 	"\fHistoryState\x12'\n" +
 	"\x03gap\x18\x01 \x01(\v2\x15.cordon.v1.HistoryGapR\x03gap\x122\n" +
 	"\n" +
 	"log_ranges\x18\x02 \x03(\v2\x13.cordon.v1.LogRangeR\tlogRanges\x12\x1b\n" +
 	"\tlog_start\x18\x03 \x01(\x03R\blogStart\x12'\n" +
 	"\x0freleased_height\x18\x04 \x01(\x04R\x0ereleasedHeight\x12'\n" +
-	"\x0ferased_position\x18\x05 \x01(\x04R\x0eerasedPosition\"\xac\x02\n" +
+	"\x0ferased_position\x18\x05 \x01(\x04R\x0eerasedPosition\x12>\n" +
+	"\x0ereader_heights\x18\x06 \x03(\v2\x17.cordon.v1.ReaderHeightR\rreaderHeights\"_\n" +
+	"\fReaderHeight\x12\x16\n" +
+	"\x06reader\x18\x01 \x01(\x06R\x06reader\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1f\n" +
+	"\vbase_height\x18\x03 \x01(\x04R\n" +
+	"baseHeight\"\xac\x02\n" +
 	"\n" +
 	"HistoryGap\x12/\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x13.cordon.v1.SnapshotR\bsnapshot\x12\x1f\n" +
@@ -874,40 +950,42 @@ func file_cordon_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_snapshot_proto_rawDescData
 }
 
-var file_cordon_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_cordon_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_cordon_v1_snapshot_proto_goTypes = []any{
 	(*SnapshotSchedule)(nil), // 0: cordon.v1.SnapshotSchedule
 	(*Snapshot)(nil),         // 1: cordon.v1.Snapshot
 	(*SnapshotChunk)(nil),    // 2: cordon.v1.SnapshotChunk
 	(*HistoryState)(nil),     // 3: cordon.v1.HistoryState
-	(*HistoryGap)(nil),       // 4: cordon.v1.HistoryGap
-	(*BlockRange)(nil),       // 5: cordon.v1.BlockRange
-	(*ChainPoint)(nil),       // 6: cordon.v1.ChainPoint
-	(*LogRange)(nil),         // 7: cordon.v1.LogRange
-	(*BaseOrigin)(nil),       // 8: cordon.v1.BaseOrigin
-	(*VersionHorizon)(nil),   // 9: cordon.v1.VersionHorizon
-	(*HorizonPoint)(nil),     // 10: cordon.v1.HorizonPoint
+	(*ReaderHeight)(nil),     // 4: cordon.v1.ReaderHeight
+	(*HistoryGap)(nil),       // 5: cordon.v1.HistoryGap
+	(*BlockRange)(nil),       // 6: cordon.v1.BlockRange
+	(*ChainPoint)(nil),       // 7: cordon.v1.ChainPoint
+	(*LogRange)(nil),         // 8: cordon.v1.LogRange
+	(*BaseOrigin)(nil),       // 9: cordon.v1.BaseOrigin
+	(*VersionHorizon)(nil),   // 10: cordon.v1.VersionHorizon
+	(*HorizonPoint)(nil),     // 11: cordon.v1.HorizonPoint
 }
 var file_cordon_v1_snapshot_proto_depIdxs = []int32{
 	1,  // 0: cordon.v1.SnapshotSchedule.certified:type_name -> cordon.v1.Snapshot
 	1,  // 1: cordon.v1.SnapshotSchedule.pending:type_name -> cordon.v1.Snapshot
-	8,  // 2: cordon.v1.Snapshot.base:type_name -> cordon.v1.BaseOrigin
-	4,  // 3: cordon.v1.HistoryState.gap:type_name -> cordon.v1.HistoryGap
-	7,  // 4: cordon.v1.HistoryState.log_ranges:type_name -> cordon.v1.LogRange
-	1,  // 5: cordon.v1.HistoryGap.snapshot:type_name -> cordon.v1.Snapshot
-	6,  // 6: cordon.v1.HistoryGap.base:type_name -> cordon.v1.ChainPoint
-	6,  // 7: cordon.v1.HistoryGap.last:type_name -> cordon.v1.ChainPoint
-	5,  // 8: cordon.v1.HistoryGap.missing_ranges:type_name -> cordon.v1.BlockRange
-	6,  // 9: cordon.v1.HistoryGap.snapshot_end:type_name -> cordon.v1.ChainPoint
-	6,  // 10: cordon.v1.BlockRange.base:type_name -> cordon.v1.ChainPoint
-	6,  // 11: cordon.v1.BlockRange.last:type_name -> cordon.v1.ChainPoint
-	10, // 12: cordon.v1.VersionHorizon.earliest:type_name -> cordon.v1.HorizonPoint
-	10, // 13: cordon.v1.VersionHorizon.candidates:type_name -> cordon.v1.HorizonPoint
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	9,  // 2: cordon.v1.Snapshot.base:type_name -> cordon.v1.BaseOrigin
+	5,  // 3: cordon.v1.HistoryState.gap:type_name -> cordon.v1.HistoryGap
+	8,  // 4: cordon.v1.HistoryState.log_ranges:type_name -> cordon.v1.LogRange
+	4,  // 5: cordon.v1.HistoryState.reader_heights:type_name -> cordon.v1.ReaderHeight
+	1,  // 6: cordon.v1.HistoryGap.snapshot:type_name -> cordon.v1.Snapshot
+	7,  // 7: cordon.v1.HistoryGap.base:type_name -> cordon.v1.ChainPoint
+	7,  // 8: cordon.v1.HistoryGap.last:type_name -> cordon.v1.ChainPoint
+	6,  // 9: cordon.v1.HistoryGap.missing_ranges:type_name -> cordon.v1.BlockRange
+	7,  // 10: cordon.v1.HistoryGap.snapshot_end:type_name -> cordon.v1.ChainPoint
+	7,  // 11: cordon.v1.BlockRange.base:type_name -> cordon.v1.ChainPoint
+	7,  // 12: cordon.v1.BlockRange.last:type_name -> cordon.v1.ChainPoint
+	11, // 13: cordon.v1.VersionHorizon.earliest:type_name -> cordon.v1.HorizonPoint
+	11, // 14: cordon.v1.VersionHorizon.candidates:type_name -> cordon.v1.HorizonPoint
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_snapshot_proto_init() }
@@ -921,7 +999,7 @@ func file_cordon_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_snapshot_proto_rawDesc), len(file_cordon_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

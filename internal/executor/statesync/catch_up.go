@@ -156,7 +156,7 @@ func (r *Replica) estimateMissingCost(c CatchUp, probe *scheduleSink) uint64 {
 	return max(logCost, c.StoredLogCost) - c.StoredLogCost
 }
 
-// fetchSnapshot completes the transfer from certified, or calls handleAbandonment.
+// fetchSnapshot completes the transfer from certified, or abandons it. It then calls handleAbandonment, unless no peer has refused a base.
 func (r *Replica) fetchSnapshot(c CatchUp, certified *wire.Snapshot, handleAbandonment func()) {
 	logger := r.scope.env.Logger().With("collection", r.scope.collection.Name, "height", certified.Height)
 	logger.Info("fetching a snapshot", "cost", certified.Cost)
@@ -164,7 +164,8 @@ func (r *Replica) fetchSnapshot(c CatchUp, certified *wire.Snapshot, handleAband
 	r.scope.startReservingSpace()
 	sink := &installingSink{RecordSink: c.Sink, stored: c.Stored}
 	maxFailureCount := len(r.scope.peers) + minFailureCount + int(certified.Cost/costPerFailure)
-	transfer := r.fetchParts(certified.Height, maxFailureCount, func(list records.ChunkList) (_ chunkReceiver, err error) {
+	var transfer *partTransfer
+	transfer = r.fetchParts(certified.Height, maxFailureCount, func(list records.ChunkList) (_ chunkReceiver, err error) {
 		sink.receiver, err = r.scope.store.NewSnapshotReceiver(r.scope.getID(), certified, list)
 		return sink.receiver, err
 	}, func(isComplete bool) {
@@ -176,6 +177,11 @@ func (r *Replica) fetchSnapshot(c CatchUp, certified *wire.Snapshot, handleAband
 		logger.Info("abandoned a snapshot")
 		if sink.receiver != nil {
 			r.suppliedHeight = certified.Height
+		}
+		// Timeouts do not show that the peers lack a base, and an originSearch would skip versions that they keep for a reader.
+		if certified.Base != nil && !r.isSearching && !transfer.isRefused {
+			r.retryTimer.Reset(snapshotRetryDelay)
+			return
 		}
 		handleAbandonment()
 	})

@@ -46,6 +46,8 @@ type partTransfer struct {
 	// canSkip, unless nil, reports whether to give up on a part that a peer has deleted and that no other supplies.
 	canSkip         func() bool
 	isDeletedAtPeer bool
+	// isRefused is set once a peer has answered without the requested part, or with an invalid one.
+	isRefused bool
 	// recovery, unless nil, takes over the chunks that no peer supplies.
 	recovery *tableRecovery
 }
@@ -112,7 +114,9 @@ func (t *partTransfer) requestPart(part uint32) {
 	handleResponse := request.HandleResponse
 	request.HandleResponse = func(source ledger.NodeID, response *wire.Message) error {
 		t.isDeletedAtPeer = t.isDeletedAtPeer || response.GetExecutor().GetStatePart().GetUnavailable()
-		return handleResponse(source, response)
+		err := handleResponse(source, response)
+		t.isRefused = t.isRefused || err != nil
+		return err
 	}
 	if request.HandleFailure = func() { t.noteFailure(part) }; part != chunkListPart {
 		request.ExpectedBytes = expectedChunkBytes
@@ -163,6 +167,7 @@ func (t *partTransfer) storePart(part uint32, data []byte, rejectSource func(cau
 	}, func() {
 		if t.storingCount--; peerError != nil {
 			t.unrequested = slices.Insert(t.unrequested, 0, part)
+			t.isRefused = true
 			rejectSource(peerError)
 			t.noteFailure(part)
 			return

@@ -18,6 +18,11 @@ func TestRestoreAfterStepBackResumesAfterEveryReadBelowBase(t *testing.T) {
 	require.NoError(t, checkMinResumeHeightAfterStepBack(t, 0))
 }
 
+// The dependent's log time omits the time without a block, so its earlier blocks convert to times after the base's scheduling.
+func TestRestoreAfterStepBackInStalledDependentResumesAfterEveryRead(t *testing.T) {
+	require.NoError(t, checkMinResumeHeightAfterStepBack(t, 10*time.Minute))
+}
+
 // checkMinResumeHeightAfterStepBack returns an error if a restore may resume a dependent before its read below the installed base.
 // The dependent commits no block from the step back until stallDuration after the approval of the retention.
 func checkMinResumeHeightAfterStepBack(t *testing.T, stallDuration time.Duration) error {

@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -67,41 +66,6 @@ func TestKnownBugFaultyPeerMakesTransferSkipNeededVersions(t *testing.T) {
 	require.ExpectFailure(t, checkReadAfterTransferFromFaultyPeer(t, true), "the dependent has no receipt")
 }
 
-// checkReadAfterLostPartRequests restarts an executor below the peers' installed base. If losesRequests is set, the network
-// loses the requests for that base. It returns an error unless that executor and one peer then execute the dependent's pending read.
-func checkReadAfterLostPartRequests(t *testing.T, losesRequests bool) error {
-	s := newScenario(t, 0, sim.NewTopology(1, 0, 1, 0, "a+b+c", "a+b"))
-	all, dependent := s.FindCollection("a+b+c"), s.FindCollection("a+b")
-	restarted, peer := s.GetNode(firstCluster.Executor(0)), s.GetNode(firstCluster.Executor(1))
-	s.startNodes()
-	s.retainVersionsOf(all)
-	restarted.Crash(sim.KillProcess)
-	s.requireNoError(s.RunUntil(5*time.Minute, "a base", func() bool { return s.getErasedPosition(all) > 0 }))
-	s.commitBlocks(all, 1)
-	var firstRequestedHeight uint64
-	s.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
-		if request := message.GetExecutor().GetPartRequest(); request != nil && message.Collection == uint64(all.ID) {
-			firstRequestedHeight = cmp.Or(firstRequestedHeight, request.Height)
-			return losesRequests && request.Height == firstRequestedHeight
-		}
-		return to.Role() == ledger.RoleExecutor && to.Cluster() == firstCluster && message.Collection == uint64(dependent.ID) && hasDelivery(message)
-	}
-	s.requireApplied(s.submitCopy(2, dependent, all))
-	s.rewriteForRetentions(all)
-	restarted.Restart()
-	height := s.getTip(all).Height
-	s.requireNoError(s.RunUntil(10*time.Minute, "the transfer", func() bool { return s.getStatus(restarted.ID, all).Height >= height }))
-	s.GetNode(firstCluster.Executor(2)).Crash(sim.KillProcess)
-	return s.checkDependentResumes(dependent, restarted, peer)
-}
-
-// After three abandoned fetches, the executor takes the last certified base. See the journal file of the previous test.
-func TestKnownBugAbandonedFetchesMakeTransferSkipNeededVersions(t *testing.T) {
-	t.Parallel()
-	require.NoError(t, checkReadAfterLostPartRequests(t, false))
-	require.ExpectFailure(t, checkReadAfterLostPartRequests(t, true), "the dependent has no receipt")
-}
-
 // One faulty orderer of the company sends the replaced approval to the faulty leader, which counts it for each orderer of that cluster.
 // See journal/bugs/directory-state/replaced-retention-still-applies.md.
 func TestKnownBugFaultyLeaderCommitsReplacedRetention(t *testing.T) {
@@ -156,10 +120,4 @@ func TestKnownBugFaultyLeaderCommitsReplacedRetention(t *testing.T) {
 		violation = fmt.Errorf("the log has revision %d of the retention, which company %d has replaced", retention.Revision, replacingCluster.Company)
 	}
 	require.ExpectFailure(t, violation, "has revision 1 of the retention")
-}
-
-// The dependent's log time omits the time without a block, so its earlier blocks convert to times after the base's scheduling.
-// See journal/bugs/coupled-progress/slow-clock-releases-needed-versions.md.
-func TestKnownBugRestoreAfterStepBackInStalledDependentResumesTooEarly(t *testing.T) {
-	require.ExpectFailure(t, checkMinResumeHeightAfterStepBack(t, 10*time.Minute), "reads below the base")
 }

@@ -33,17 +33,25 @@ func (s *Store) ReadBase(collection uint64) (*wire.Snapshot, error) {
 	return findBase(history), err
 }
 
+// ReadHistoryState returns the stored state of a collection, under the same conditions as ReadBase.
+func (s *Store) ReadHistoryState(collection uint64) (*wire.HistoryState, error) {
+	return s.loadHistoryState(collection)
+}
+
 // GetReleasedHeight returns the last height that an open collection's ReleaseBase has stored. It does not block.
 func (s *Store) GetReleasedHeight(collection uint64) uint64 {
 	return s.findCollection(collection).view.Load().history.GetReleasedHeight()
 }
 
 // ReleaseBase records that no reader needs what precedes the base at height, and deletes those blocks' bundles.
-func (s *Store) ReleaseBase(collection, height uint64) error {
+// readerHeights replaces HistoryState.ReaderHeights.
+func (s *Store) ReleaseBase(collection, height uint64, readerHeights []*wire.ReaderHeight) error {
 	if err := s.DropBundlesBefore(collection, height+1); err != nil {
 		return err
 	}
-	return s.findCollection(collection).updateHistory(func(history *wire.HistoryState) { history.ReleasedHeight = height })
+	return s.findCollection(collection).updateHistory(func(history *wire.HistoryState) {
+		history.ReleasedHeight, history.ReaderHeights = height, readerHeights
+	})
 }
 
 // updateHistory durably applies change, which must keep the gap, to a copy of the history state.
@@ -61,10 +69,12 @@ type BaseInstaller struct {
 	receiver      *SnapshotReceiver
 	missingChunks []int
 	reader        *SnapshotChunkReader
+	readerHeights []*wire.ReaderHeight
 }
 
 // NewBaseInstaller starts or resumes the installation of certified. The error is ErrNoSnapshot until that is computed.
-func (s *Store) NewBaseInstaller(collection uint64, certified *wire.Snapshot) (*BaseInstaller, error) {
+// The installer passes readerHeights to ReleaseBase.
+func (s *Store) NewBaseInstaller(collection uint64, certified *wire.Snapshot, readerHeights ...*wire.ReaderHeight) (*BaseInstaller, error) {
 	list, err := s.GetSnapshotChunkList(collection, certified.Height)
 	if err != nil {
 		return nil, err
@@ -73,14 +83,14 @@ func (s *Store) NewBaseInstaller(collection uint64, certified *wire.Snapshot) (*
 	if err != nil {
 		return nil, err
 	}
-	return &BaseInstaller{receiver: receiver, missingChunks: receiver.ListMissingChunks()}, nil
+	return &BaseInstaller{receiver: receiver, missingChunks: receiver.ListMissingChunks(), readerHeights: readerHeights}, nil
 }
 
 // RunStep does a few milliseconds of work. The installer must not be used after an error.
 func (i *BaseInstaller) RunStep() (isInstalled bool, err error) {
 	c := i.receiver.collection
 	if len(i.missingChunks) == 0 {
-		if err := c.store.ReleaseBase(c.id, i.receiver.snapshot.Height); err != nil {
+		if err := c.store.ReleaseBase(c.id, i.receiver.snapshot.Height, i.readerHeights); err != nil {
 			return false, err
 		}
 		return true, i.receiver.Install(nil, nil)

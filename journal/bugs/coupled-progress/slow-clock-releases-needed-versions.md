@@ -11,17 +11,23 @@ After such a step, an executor's report also let a restore resume the dependent 
 An executor deletes only once the dependent has a stable checkpoint after such a probe, and the tagged checkpoint follows the base's scheduling and already shows that the dependent cannot read.
 Probes are valid in every format with a retention, so no rule changes.
 
-A restore still finds the last possible read by timestamps, since a store keeps no tag and v0.3.0 wrote none. It now shares that comparison with the deletion, and converts the times of both logs across a step back.
-It could still misjudge a block if the clocks stepped back by more than a retention while the dependent had no block for as long.
+The release of a base also stores, for each dependent, the height of the first block with such a probe, or else that of the checkpoint that passed. A restore takes the last possible read from that height.
+Until a fetched base is released, every block with a lower entry counts as a possible read.
+
+**Limit.** v0.3.0 stored no heights. Until the next base replaces one that it released, a restore compares timestamps, which it converts across a step back.
+That misjudges a block if the clocks stepped back by more than a retention while the dependent had no block for as long.
 
 | Rejected | Why |
 |---|---|
 | The highest timestamp that the collection has ever had | A corrected jump looks like a step back, so that would [stop the erasure](clock-error-stops-erasure.md) |
 | Refusing a checkpoint that is over 11 minutes ahead of the collection's last block | This was the first fix. It failed for a smaller step, and once the wrong clock had reached the old checkpoint's time |
+| Converted timestamps for every restore | This was the first fix of the restore. The log time omits the time in which a dependent had no block |
+| Storing only the height of the checkpoint that passed | An orderer's backup can lack that checkpoint, so `TestBackupsInOrderRestoreBesideUnreadableDependency` failed |
 | The checkpoint's height in the probe | A removed member would learn the collection's volume |
 | A header field that drops the dependency | It needs format 4, and tells the removed member |
 
 **Cost.** Such a dependent gets one small transaction from each orderer every 5 minutes. A restarted executor waits for the next one, and an executor deletes nothing there while all orderers of its cluster run v0.3.0.
+An executor remembers a dependent's last 64 tags since its start. If the first one after the scheduling is not among them, a restore with its store needs a later checkpoint than before.
 
 **Tests.** `TestClockThatIsBehindReleasesNoVersionThatADependentReads`, `TestEveryShardErasesBesideDependentThatCannotRead`, `TestRestoreAfterStepBackResumesAfterEveryReadBelowBase` and `TestDependentPassesABaseOnlyByTheSameClock`.
-`TestKnownBugRestoreAfterStepBackInStalledDependentResumesTooEarly` shows the misjudged block, with a dependent that has no block for 10 minutes.
+`TestRestoreAfterStepBackInStalledDependentResumesAfterEveryRead` has a dependent without a block for 10 minutes.

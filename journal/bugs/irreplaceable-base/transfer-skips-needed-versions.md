@@ -9,13 +9,14 @@ Also, an emptied executor stayed not ready for as long as a dependent waited for
 
 **Fix.** A transfer first reads the records backwards until it reaches its own state, or a peer has deleted the next one and no other supplies it. It then fetches the records alone, or the base at which they end.
 Every fetched base has thus been installed by a peer. That pass replaces the one that found the steps of the horizon. The executor releases that base before it turns to a later one.
+An abandoned fetch of that base counts toward the search for an origin only if a peer has refused a part or sent an invalid one. After mere timeouts, the executor asks for the same base again.
 
-**Limits.** After three abandoned fetches, the search for an origin starts at the latest base, as before. A faulty peer can also cause that base to be fetched while the only other peer is down.
+**Limits.** After three refused fetches, the search for an origin starts at the latest base, even if an emptied peer refused and the other one lost the requests. A faulty peer can also cause that base to be fetched while the only other peer is down.
 An executor that has already skipped such versions needs an empty data directory, and then gets them from the peer that has them.
 
 **Rejected.** Asking the peers for their installed heights needs a new message, which v0.3.0 would not answer. Deciding from the executor's own dependents makes one transfer wait for another, and collections can read each other.
 
 **Cost.** A transfer copies the blocks that the peers keep, up to 1.4 retentions, instead of those after the certified base. Not measured.
 
-**Tests.** `TestTransferSkipsNoVersionThatADependentStillReads` and `TestRebuiltExecutorBecomesReadyWhileADependentPassesNoBase`.
-`TestKnownBugFaultyPeerMakesTransferSkipNeededVersions` shows the limit with a faulty peer, which then withholds its shares in the dependent. `TestKnownBugAbandonedFetchesMakeTransferSkipNeededVersions` shows the other limit.
+**Tests.** `TestTransferSkipsNoVersionThatADependentStillReads`, `TestLostPartRequestsMakeTransferSkipNoNeededVersion` and `TestRebuiltExecutorBecomesReadyWhileADependentPassesNoBase`.
+`TestKnownBugFaultyPeerMakesTransferSkipNeededVersions` shows the limit with a faulty peer, which then withholds its shares in the dependent.
