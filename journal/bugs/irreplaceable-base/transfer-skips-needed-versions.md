@@ -16,6 +16,10 @@ An executor that has already skipped such versions needs an empty data directory
 
 **Rejected.** Asking the peers for their installed heights needs a new message, which v0.3.0 would not answer. Deciding from the executor's own dependents makes one transfer wait for another, and collections can read each other.
 
+**Failed attempt.** The transfer skipped a record only once every peer had answered that it lacks it. The executor then waited instead of following the faulty peer.
+But it receives the same messages if an honest peer has installed the base and the third executor has stopped for good, and `TestTransferOfBaseNeedsOnlyOnePeer` then made no progress in 10 minutes.
+One stopped executor would thus stop its cluster, so the change was not kept. Still untried: the peer proves its installation with the stable checkpoints of every reader, or the executor fetches the earlier base once a read needs it.
+
 **Cost.** A transfer copies the blocks that the peers keep, up to 1.4 retentions, instead of those after the certified base. Not measured.
 
 **Tests.** `TestTransferSkipsNoVersionThatADependentStillReads`, `TestLostPartRequestsMakeTransferSkipNoNeededVersion` and `TestRebuiltExecutorBecomesReadyWhileADependentPassesNoBase`.

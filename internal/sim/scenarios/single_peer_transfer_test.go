@@ -1,0 +1,25 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/sim"
+)
+
+// One executor returns below the installed base, and another has stopped for good. It receives what a faulty peer
+// sends in TestKnownBugFaultyPeerMakesTransferSkipNeededVersions, but here the cluster has no receipt unless it fetches that base.
+func TestTransferOfBaseNeedsOnlyOnePeer(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, sim.NewTopology(1, 0, 1, 0, "a+b+c", "a+b"))
+	all, restarted := s.FindCollection("a+b+c"), s.GetNode(firstCluster.Executor(0))
+	s.startNodes()
+	s.retainVersionsOf(all)
+	restarted.Crash(sim.KillProcess)
+	s.requireNoError(s.RunUntil(5*time.Minute, "a base", func() bool { return s.getErasedPosition(all) > 0 }))
+	s.GetNode(firstCluster.Executor(2)).Crash(sim.KillProcess)
+	restarted.Restart()
+	height := s.getTip(all).Height
+	s.requireNoError(s.RunUntil(10*time.Minute, "the transfer", func() bool { return s.getStatus(restarted.ID, all).Height >= height }))
+	s.requireApplied(s.submitAdd(1, all, 0))
+}
