@@ -53,3 +53,7 @@ a stop that one faulty node can cause, and a discarded store without damage. It 
 | [An attested message stays open](bugs/stale-copies/removed-signer-strands-transfers.md#what-stays-open) | **Holds if the signer never returns, or has left the source.** Otherwise it rests on the choice to tell a removed company nothing: a destination could give that company the verdicts of its own deliveries |
 | [A transaction that writes cannot wait for a lag above a minute](bugs/coupled-progress/lagging-shard-starves-reads.md#a-lag-above-50-s) | **Holds as a conflict of its three promises,** of which the lifetime of one minute is a choice. It does not cover a read without writes, which [still starves under a growing lag](test-changes-format-4.md#a-second-review) |
 | [A read behind an unobserved outage stalls its shard](bugs/stalled-reads/shard-waits-on-ordered-read.md) | **Holds while the firewall's output is unchanged,** and for the transactions that depend on the read. That the shard's others wait too follows from executing in order |
+
+## A replaced retention
+
+A model that had not written it checked [the argument](bugs/directory-state/replaced-retention-still-applies.md) that a signed retention cannot be withdrawn. It holds while a quorum of four or more members must progress without one of them, since the others cannot tell a withdrawal from a delay.

@@ -31,6 +31,21 @@ Every history passed its check, with `--allow-dropped` where arrivals were dropp
 
 The quietest pair shows no cost. The runs are too noisy to resolve a small one.
 
+## Three workloads at f6969629
+
+On the same kind of machine, now quiet, 1c64d1d2 and f6969629 ran alternately, three times each, through `experiments/targets/run.py`. `one-shard` had steps of 6 s, and `pallets` of 15 s. Every history passed its check.
+
+| Measure, in the order of the runs | 1c64d1d2 | f6969629 |
+|---|---|---|
+| `smoke`: local p99, ms | 53, 32, 36 | 34, 35, 37 |
+| `one-shard` at 40,000 tx/s: p99, ms | 112, 105, 104 | 110, 110, 105 |
+| `one-shard` at 120,000 tx/s: p99, ms | 171, 162, 172 | 176, 170, 174 |
+| `pallets` at 1,000 tx/s: cross-cluster p99, ms | 585, 229, 288 | 246, 273, 256 |
+| `pallets` at 2,000 tx/s: completed tx/s | 1,760, 1,754, 1,838 | 1,728, 1,770, 1,676 |
+| `pallets` at 2,000 tx/s: cross-cluster p99, ms | 9,005, 12,081, 4,477 | 9,742, 8,037, 13,013 |
+
+Below capacity no cost shows. Above it, `pallets` completed less in two of three pairs, by 2 and 9%, and left more cores idle. The cause was not examined.
+
 ## Not measured
 
 These workloads have no retention, transfer, change of members or fault. These costs are therefore unmeasured: the executors' scan for copies of purged values, the orderers' probes of idle collections,

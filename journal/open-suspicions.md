@@ -46,4 +46,4 @@ Models noted these while they tested or changed the code after v0.3.0. Unless an
 
 Only read: the narrower work window (e2b94466), the refutation of a forged chain, `apply` at a node of v0.3.0, a partner's repeated manifest, the trace's bound on lookups, the scan for late copies,
 the PostgreSQL mirror's locks, and the company directory's identity. Not tried: an added member's wait for history, the skipped revision of a lost update, the fix of overloaded voters under a CPU limit,
-the audit during pruning, and the repairs that followed the last tests of transfers (07440afc), readiness (3ef4f7e3), abandoned collections (d3c8f11c), late answers (365d1d4b), standbys, shared tokens and slow disks (3431d8c8).
+the audit during pruning, and the repairs that followed the last tests of transfers (07440afc), readiness (3ef4f7e3), abandoned collections (d3c8f11c), late answers (365d1d4b), standbys, shared tokens, slow disks (3431d8c8), and lost requests for a base with the stored heights of its readers (1bdd8fc7).

@@ -203,3 +203,7 @@ It passes at 74ed165b, and shows the bug at 1c64d1d2. The model that ported it h
 
 `TestLostPartRequestsMakeTransferSkipNoNeededVersion` replaces an expected failure, which lost every request for the oldest base and still required the transfer to end. Only a transfer that skips the needed versions can do that.
 The losses now end after the same 10 minutes. The test then requires the transfer and the same receipt. It fails without the fix.
+
+## A review of the test of lost requests
+
+A model that had not written it read `TestLostPartRequestsMakeTransferSkipNoNeededVersion`. It has the former expected failure's workload and final check. It also allows the transfer to wait until the losses end, which a permanent loss of the only useful requests requires.
