@@ -30,6 +30,8 @@ type call struct {
 	hasFreshKey bool
 	// snapshotPosition is the position of the contractSnapshot that gave the calls their versions, or zero.
 	snapshotPosition uint64
+	// startedAt is when the application submitted the transaction, or zero for a call of the client itself.
+	startedAt time.Time
 	// keyClaimedAt precedes the claim that was granted for the idempotency key, or is zero.
 	keyClaimedAt time.Time
 	// firstCredentialIndex is submission.Draft.FirstCredentialIndex.

@@ -240,7 +240,8 @@ func (c *Client) newCall(ctx context.Context, transaction Transaction) (*call, e
 		return nil, err
 	}
 	pending := &call{
-		ctx: ctx, owner: c, target: target, reason: ReasonNoReply,
+		startedAt: time.Now(),
+		ctx:       ctx, owner: c, target: target, reason: ReasonNoReply,
 		isCallerTransaction: true, hasFreshKey: transaction.IdempotencyKey == "",
 	}
 	body, err := buildBody(target, transaction)

@@ -1,6 +1,18 @@
 package client
 
-import "context"
+import (
+	"context"
+	"time"
+)
+
+// maxReplyAge is how long a reply shows that its shard executes.
+const maxReplyAge = time.Second
+
+// hasRepliedSince reports whether the shard's last reply is recent, and later than startedAt.
+func (t *route) hasRepliedSince(startedAt time.Time) bool {
+	repliedAt := t.repliedAt.Load()
+	return repliedAt != nil && repliedAt.After(startedAt) && time.Since(*repliedAt) < maxReplyAge
+}
 
 // retryWithShards repeats calls of r, whose keys an upgrade has moved, as cross-shard transactions that check shards for an outcome.
 // Those make the replying shard wait for the others, so a query first waits instead while one of them is down.
@@ -8,10 +20,14 @@ func (r *request) retryWithShards(calls []*call, shards uint64) {
 	retry, target, resolvers := r.renew(nil), r.route.target, &r.owner.engine.resolvers
 	retry.isCrossShard, retry.checkedShards = true, shards
 	var queriedShards []int
-	for shard := range target.routes {
-		if shards>>shard&1 != 0 {
+	for shard, shardRoute := range target.routes {
+		if shards>>shard&1 != 0 && !shardRoute.hasRepliedSince(calls[len(calls)-1].startedAt) {
 			queriedShards = append(queriedShards, shard)
 		}
+	}
+	if len(queriedShards) == 0 {
+		retry.retryImmediately(calls)
+		return
 	}
 	resolvers.addResolvers(1)
 	go func() {

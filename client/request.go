@@ -166,6 +166,7 @@ func (r *request) listMinimums() (minimums []*wire.MinimumPosition) {
 // completeCalls ends the calls that have a final reply, and retries those that
 // were not executed for a reason that a new submission can remove.
 func (r *request) completeCalls(replies []submission.Receipt) {
+	r.route.repliedAt.Store(new(time.Now()))
 	var retries, immediateRetries []*call
 	var retriesByShards map[uint64][]*call
 	counts, extraSteps := r.retryCounts, r.extraSteps

@@ -157,7 +157,7 @@ func (r *resolver) submitEncoding(encoding *contract.Transaction, use keyUse) Re
 }
 
 func (r *resolver) newStep(transaction *contract.Transaction) *call {
-	return &call{ctx: r.ctx, owner: r.call.owner, target: r.call.target, transaction: transaction, reason: ReasonNoReply}
+	return &call{ctx: r.ctx, owner: r.call.owner, target: r.call.target, transaction: transaction, reason: ReasonNoReply, startedAt: r.call.startedAt}
 }
 
 func (r *resolver) noteResult(encoding *contract.Transaction, result Result) {

@@ -33,6 +33,8 @@ type route struct {
 	inbox   inbox
 	// queryShortageAt is when a reply last said that its block had no work left for a query.
 	queryShortageAt atomic.Pointer[time.Time]
+	// repliedAt is when the shard's executors last answered a submission.
+	repliedAt atomic.Pointer[time.Time]
 	// ordererClock is nil unless enough orderers report their clocks.
 	ordererClock atomic.Pointer[clockReading]
 

@@ -44,7 +44,7 @@ The first version of this note concluded that no fix exists, because it counted 
 
 For 25 hours after an upgrade, each call that writes runs one more key function for each replaced version. With one, a call that writes two records took 623 steps instead of 394,
 and 10.6 to 14.9 µs instead of 6.4 to 8.4 µs, in three alternating runs of package `contract` at a load average of 80. No deployment was timed. A call whose home shard has moved takes two more round trips, is cross-shard, and waits while the earlier shard is down.
-One of those is a query of that shard. The first version lacked it, and a model-run test showed that one call then stopped its healthy shard. The 25 hours are log time, as for outcomes, and so last longer in a quiet collection.
+One of those is a query of that shard. The first version lacked it, and a model-run test showed that one call then stopped its healthy shard. The second also queried shards that had just answered the same call, which `TestContracts` caught. The 25 hours are log time, as for outcomes, and so last longer in a quiet collection.
 A client of v0.3.0 cannot send such a call. After a join, or the ninth upgrade in that time, this applies to every call of the contract that writes. Executors keep up to 8 replaced programs of each contract in memory.
 
 ## What remains
