@@ -147,7 +147,11 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 		maps.Copy(next.installed, r.installed)
 		previous := r.installed[name]
 		replaced := listReplacedVersions(entry, func(index int, _ *wire.ContractVersion) *script.Program { return previous.findLatestProgram(index) })
-		next.installContract(name, installedContract{GetInstalledVersion(entry).Number, program, env.Position, replaced})
+		installed := installedContract{version: GetInstalledVersion(entry).Number, program: program, position: env.Position, replaced: replaced}
+		if findReplacedCommonVersion(entry) != nil {
+			installed.commonProgram = cmp.Or(previous.commonProgram, previous.program)
+		}
+		next.installContract(name, installed)
 	}
 	return Effect{
 		Result:        buildApprovalResult(entry, env),
@@ -206,6 +210,9 @@ func addVersion(entry *wire.ContractEntry, digest []byte, env *Environment) {
 	version := &wire.ContractVersion{
 		Number: GetInstalledVersion(entry).GetNumber() + 1, SourceDigest: digest, Position: env.Position, TimestampNs: env.TimestampNs,
 		LogTimeOffsetNs: env.LogTimeOffsetNs, HasFormat2Dialect: env.Rules.HasCorrectedDialect,
+	}
+	if previous := GetInstalledVersion(entry); env.isOwnCopy() {
+		version.CommonVersion = cmp.Or(previous.GetCommonVersion(), previous)
 	}
 	entry.Versions, entry.Approvals = dropExpiredVersions(append(slices.Clone(entry.Versions), version), env), nil
 }

@@ -1,6 +1,7 @@
 package contract
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -42,14 +43,32 @@ func (e *execution) checkSentMessages(call *wire.Call, d *delivery, references [
 			sentKeys = append(sentKeys, e.keys[reference].Name)
 		}
 	}
-	for _, end := range e.Registry.installed[call.Contract].program.Channels {
+	if len(sentKeys) == 0 {
+		return nil
+	}
+	installed, hasCommonSigner := e.Registry.installed[call.Contract], e.Registry.hasCommonSigner()
+	var routeIndexes []int
+	if !hasCommonSigner && installed.commonProgram != nil && !channel.IsFollowUpNonce(d.Nonce) {
+		var refusal *wire.Result
+		if routeIndexes, refusal = e.listCommonRoutes(&installed, d); refusal != nil {
+			return refusal
+		}
+	}
+	for index, end := range installed.program.Channels {
 		hasSeveralCopies := len(end.Signers) > 1
 		lacksVerdict := slices.ContainsFunc(end.Signers, func(signer string) bool { return d.end.GetSignerBit(signer) == 0 })
 		var cause string
 		switch {
 		case !end.HasOutboxKey(sentKeys):
-		case (e.callRecords.input.HasReadBlock || e.callRecords.hasReadRecord) && !e.Registry.hasCommonSigner():
+		case (e.callRecords.input.HasReadBlock || e.callRecords.hasReadRecord) && !hasCommonSigner:
 			cause = "reads the time, the position or records, so another signer's copy may send the same goods elsewhere; approve a version that sends without reading"
+		case channel.IsFollowUpNonce(d.Nonce) && end != d.end && !hasCommonSigner:
+			cause = fmt.Sprintf("goods that a closed copy has sent must stay on channel %+q; approve a version that sends on that channel, or keeps the goods", d.end.Name)
+		case len(routeIndexes) > 1:
+			cause = "the version from before the closure declares several channels for this verdict; approve that source again, or a version that keeps the goods"
+		case len(routeIndexes) == 1 && routeIndexes[0] != index:
+			cause = fmt.Sprintf("another signer's copy may send the same goods on channel %+q; approve a version that sends on that channel, or keeps the goods",
+				installed.program.Channels[routeIndexes[0]].Name)
 		case hasSeveralCopies && e.callRecords.input.HasReadBlock:
 			cause = "reads the time or the position, which differ between the signers' copies; each signer must approve a version that does not"
 		case d.options.IsForwarded:
@@ -63,6 +82,41 @@ func (e *execution) checkSentMessages(call *wire.Call, d *delivery, references [
 		}
 	}
 	return nil
+}
+
+// findReplacedCommonVersion returns the last version of entry that all members have approved, if a closed copy has installed another source.
+func findReplacedCommonVersion(entry *wire.ContractEntry) *wire.ContractVersion {
+	installed := GetInstalledVersion(entry)
+	if common := installed.GetCommonVersion(); common != nil && !bytes.Equal(common.SourceDigest, installed.SourceDigest) {
+		return common
+	}
+	return nil
+}
+
+// listCommonRoutes returns the indexes of the channels that installed.commonProgram declares for the verdict d, or that of d's
+// channel if there are none. All copies get the same result, and one that still has that program sends on no other channel.
+func (e *execution) listCommonRoutes(installed *installedContract, d *delivery) (indexes []int, _ *wire.Result) {
+	common, ownIndex := installed.commonProgram, slices.Index(installed.program.Channels, d.end)
+	input := script.Call{Collection: e.Registry.collection.Name, Handler: script.HandlerOfVerdict}
+	input.Arguments = script.BuildVerdictArguments(common.Channels[ownIndex].Name, d.Name, d.messageID, d.Data, d.Verdict == accepted)
+	budget := e.getBudget()
+	withheldSteps := budget.Steps - script.MaxHandlerSteps
+	budget.Steps -= max(withheldSteps, 0)
+	keys, failure := common.DeclareKeys(&input, &budget)
+	budget.Steps += max(withheldSteps, 0)
+	// Any other failure occurs in every copy, where the program then sends nothing.
+	if e.setBudget(budget); failure != nil && failure.Kind == script.KindStepLimit && withheldSteps < 0 {
+		return nil, e.convertFailure(failure, wire.Reason_REASON_CONTRACT_FAILED)
+	}
+	for index, end := range common.Channels {
+		if slices.ContainsFunc(keys, func(key script.Key) bool { return key.Channel == end.Name }) {
+			indexes = append(indexes, index)
+		}
+	}
+	if len(indexes) == 0 {
+		indexes = []int{ownIndex}
+	}
+	return indexes, nil
 }
 
 // hasCommonSigner reports whether one company signs all installed channels. Its copy then has every message that can arrive.

@@ -8,6 +8,7 @@ import (
 
 	"pinegate.example/cordon/internal/channel"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -31,7 +32,7 @@ func (c *channelEnd) closeCopies() (copies [2]*channelEnd) {
 	c.env.RejectsMessages = true
 	for index := range copies {
 		copies[index] = new(*c)
-		copies[index].testChain, copies[index].records = new(*c.testChain), maps.Clone(c.records)
+		copies[index].testChain, copies[index].records = &testChain{c.env, maps.Clone(c.systemRecords)}, maps.Clone(c.records)
 	}
 	return copies
 }
@@ -163,4 +164,73 @@ func TestVersionOfClosedCopyKeepsTheSignersOfItsChannels(t *testing.T) {
 	if result := source.approve(1, "bank", bankSource+renamed); result.Reason != wire.Reason_REASON_COLLECTION_CLOSED {
 		t.Errorf("the approval of other signers has the result %v", result)
 	}
+}
+
+// installRoute installs a version whose handler of a verdict declares a message on each of declared, and sends the amount on the last.
+func (c *channelEnd) installRoute(ends []*channel.End, declared ...string) {
+	source, keys := bankSource+c.FormatDeclaration(), ""
+	for _, end := range ends {
+		source += end.FormatDeclaration()
+	}
+	for _, name := range declared {
+		keys += fmt.Sprintf(`send(%q, "name"), `, name)
+	}
+	if len(declared) > 0 {
+		source = strings.NewReplacer(
+			`def settle_keys(verdict): return [`, `def settle_keys(verdict): return [`+keys,
+			`add(ctx, 0 if verdict["accepted"] else verdict["data"])`, fmt.Sprintf(`ctx.send(%q, "name", verdict["data"])`, declared[len(declared)-1]),
+		).Replace(source)
+	}
+	if result := c.install("bank", source); result.Verdict != wire.Verdict_VERDICT_APPLIED {
+		c.t.Fatal(result)
+	}
+}
+
+// The channels "first" and "second" have one signer each, so their destinations would both accept the goods.
+func TestVersionsOfClosedCopiesSendGoodsOnOneChannel(t *testing.T) {
+	for _, test := range []struct {
+		// commonRoute is the argument of installRoute before the closure. expected lists where the later versions can send.
+		commonRoute []string
+		expected    string
+	}{{nil, "[c]"}, {[]string{"first"}, "[first]"}, {[]string{"second"}, "[second]"}, {[]string{"first", "second"}, "[]"}} {
+		source, _ := newChannelEnds(t)
+		ends := []*channel.End{source.createChannel("first"), source.createChannel("second")}
+		source.installRoute(ends, test.commonRoute...)
+		message, commonSource, sentChannels := source.sendAmount(5), source.getInstalledSource(), []string{}
+		for _, name := range []string{"c", "first", "second"} {
+			closed := source.closeCopies()[0]
+			// Neither an expiry of the replaced versions nor a reload may make one of the copy's own versions the common one.
+			for range 3 {
+				closed.installRoute(ends, name)
+				closed.env.TimestampNs += 2 * int64(VersionRetention)
+				closed.install("bank", closed.getInstalledSource()+"# next\n")
+			}
+			closed.env.Registry = require.Value(NewRegistry(source.env.Registry.directory, source.env.Registry.collection).Reload(closed.loadRecord))
+			if result := closed.submit(1, closed.buildDelivery(1, message, rejected)); result == "applied" {
+				sentChannels = append(sentChannels, name)
+			} else {
+				requirePrefix(t, result, "REASON_COLLECTION_CLOSED the handler sends on channel")
+				closed.install("bank", commonSource)
+				closed.deliver(message, rejected, 1)
+			}
+		}
+		if fmt.Sprint(sentChannels) != test.expected {
+			t.Errorf("after a version that declares %v, the copies send on %v, expected %s", test.commonRoute, sentChannels, test.expected)
+		}
+	}
+}
+
+// The copies can have different variants of a follow-up, from which one version would select different channels.
+func TestVerdictOfFollowUpSendsOnlyOnItsChannel(t *testing.T) {
+	for route, expected := range map[string]string{"c": "applied", "first": "REASON_COLLECTION_CLOSED the handler sends on channel"} {
+		source, _ := newChannelEnds(t)
+		source.installReturn(`ctx.send("c" if verdict["data"] == 5 else "`+route+`", "name", 6)`, source.createChannel("first"), source.createChannel("second"))
+		message, closed := source.sendAmount(5), source.closeCopies()[0]
+		closed.deliver(message, rejected, 1)
+		requirePrefix(t, closed.submit(1, closed.buildDelivery(1, closed.getMessageRecord(closed.BuildOutboxKey("name")), rejected)), expected)
+	}
+}
+
+func (c *channelEnd) getInstalledSource() string {
+	return string(c.systemRecords[string(buildSourceKey(getInstalledDigest(c.env.Registry.manifest.Contracts[0])))])
 }

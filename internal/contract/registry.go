@@ -71,6 +71,8 @@ type installedContract struct {
 	// position is that of the installation.
 	position uint64
 	replaced []replacedVersion
+	// commonProgram is that of findReplacedCommonVersion, or nil.
+	commonProgram *script.Program
 }
 
 type protectedPrefix struct {
@@ -118,7 +120,7 @@ func loadContract(entry *wire.ContractEntry, load LoadFunc) (_ installedContract
 	loadProgram := func(_ int, version *wire.ContractVersion) *script.Program {
 		source, exists, loadErr := load(buildSourceKey(version.SourceDigest))
 		// An added member lacks the sources that were replaced before it joined.
-		if err = cmp.Or(err, loadErr); err != nil || !exists && version != installed {
+		if err = cmp.Or(err, loadErr); err != nil || !exists && version != installed && version != installed.CommonVersion {
 			return nil
 		}
 		program, failure := CompileInstalled(entry.Name, version, source)
@@ -127,7 +129,10 @@ func loadContract(entry *wire.ContractEntry, load LoadFunc) (_ installedContract
 		}
 		return program
 	}
-	contract := installedContract{installed.Number, loadProgram(0, installed), installed.Position, listReplacedVersions(entry, loadProgram)}
+	contract := installedContract{version: installed.Number, program: loadProgram(0, installed), position: installed.Position, replaced: listReplacedVersions(entry, loadProgram)}
+	if common := findReplacedCommonVersion(entry); common != nil {
+		contract.commonProgram = loadProgram(0, common)
+	}
 	return contract, err
 }
 

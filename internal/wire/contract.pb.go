@@ -621,8 +621,10 @@ type ContractVersion struct {
 	LogTimeOffsetNs int64 `protobuf:"zigzag64,14,opt,name=log_time_offset_ns,json=logTimeOffsetNs,proto3" json:"log_time_offset_ns,omitempty"`
 	// That block had format 2. A version keeps the built-in functions of the format that installed it.
 	HasFormat2Dialect bool `protobuf:"varint,5,opt,name=has_format2_dialect,json=hasFormat2Dialect,proto3" json:"has_format2_dialect,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Since format 4, if the owner of a closed copy has installed this version alone: the last one that all members have approved.
+	CommonVersion *ContractVersion `protobuf:"bytes,6,opt,name=common_version,json=commonVersion,proto3" json:"common_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ContractVersion) Reset() {
@@ -695,6 +697,13 @@ func (x *ContractVersion) GetHasFormat2Dialect() bool {
 		return x.HasFormat2Dialect
 	}
 	return false
+}
+
+func (x *ContractVersion) GetCommonVersion() *ContractVersion {
+	if x != nil {
+		return x.CommonVersion
+	}
+	return nil
 }
 
 // PendingApproval is one company's latest approval that counts, or a later tentative one.
@@ -888,14 +897,15 @@ const file_cordon_v1_contract_proto_rawDesc = "" +
 	"\radded_members\x18\r \x03(\v2\x16.cordon.v1.NamedMemberR\faddedMembers\";\n" +
 	"\vNamedMember\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xea\x01\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xad\x02\n" +
 	"\x0fContractVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12#\n" +
 	"\rsource_digest\x18\x02 \x01(\fR\fsourceDigest\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12!\n" +
 	"\ftimestamp_ns\x18\x04 \x01(\x03R\vtimestampNs\x12+\n" +
 	"\x12log_time_offset_ns\x18\x0e \x01(\x12R\x0flogTimeOffsetNs\x12.\n" +
-	"\x13has_format2_dialect\x18\x05 \x01(\bR\x11hasFormat2Dialect\"\xb1\x01\n" +
+	"\x13has_format2_dialect\x18\x05 \x01(\bR\x11hasFormat2Dialect\x12A\n" +
+	"\x0ecommon_version\x18\x06 \x01(\v2\x1a.cordon.v1.ContractVersionR\rcommonVersion\"\xb1\x01\n" +
 	"\x0fPendingApproval\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12#\n" +
 	"\rsource_digest\x18\x02 \x01(\fR\fsourceDigest\x12\x1a\n" +
@@ -941,11 +951,12 @@ var file_cordon_v1_contract_proto_depIdxs = []int32{
 	8, // 4: cordon.v1.ContractEntry.versions:type_name -> cordon.v1.ContractVersion
 	9, // 5: cordon.v1.ContractEntry.approvals:type_name -> cordon.v1.PendingApproval
 	7, // 6: cordon.v1.ContractEntry.added_members:type_name -> cordon.v1.NamedMember
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8, // 7: cordon.v1.ContractVersion.common_version:type_name -> cordon.v1.ContractVersion
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_contract_proto_init() }

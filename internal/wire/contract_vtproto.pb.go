@@ -611,6 +611,16 @@ func (m *ContractVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
+	if m.CommonVersion != nil {
+		size, err := m.CommonVersion.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.HasFormat2Dialect {
 		i--
 		if m.HasFormat2Dialect {
@@ -1012,6 +1022,10 @@ func (m *ContractVersion) SizeVT() (n int) {
 	}
 	if m.HasFormat2Dialect {
 		n += 2
+	}
+	if m.CommonVersion != nil {
+		l = m.CommonVersion.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.LogTimeOffsetNs != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.LogTimeOffsetNs))
@@ -2716,6 +2730,42 @@ func (m *ContractVersion) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasFormat2Dialect = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommonVersion", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CommonVersion == nil {
+				m.CommonVersion = &ContractVersion{}
+			}
+			if err := m.CommonVersion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogTimeOffsetNs", wireType)
@@ -4740,6 +4790,42 @@ func (m *ContractVersion) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasFormat2Dialect = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommonVersion", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CommonVersion == nil {
+				m.CommonVersion = &ContractVersion{}
+			}
+			if err := m.CommonVersion.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogTimeOffsetNs", wireType)

@@ -27,6 +27,8 @@ func init() {
 		disable("Transfer: a departed signer attests no message", departure, "registry.hasDeparted(company.Name, decoded)"),
 		{"Transfer: only a closed copy takes a forwarded verdict", message, "e.isOwnCopy() && d.options.IsForwarded", "d.options.IsForwarded"},
 		{"Transfer: a term's first block attests nothing", "internal/executor/release/attest.go", " && parent.Term == header.Term", " && parent != nil"},
+		disable("Transfer: a closed copy's version keeps the route", "internal/contract/closed_copy.go", "installed.commonProgram != nil"),
+		disable("Transfer: a follow-up stays on its channel", "internal/contract/closed_copy.go", "end != d.end"),
 		{"Transfer: a restored closed source sends nothing", message, "return end.HasOutboxKey(handlerKeys)", "return false"},
 	}...)
 }

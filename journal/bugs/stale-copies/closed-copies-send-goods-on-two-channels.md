@@ -16,6 +16,6 @@ The check of a handler's reads also ran after a delivery that only added a signe
 
 **Cost.** A closed collection between two different signers needs one more approval to return goods from a handler that reads a record.
 
-**What remains.** Two signers that approve different versions can each send the goods on a channel that it signs alone. Such a channel is that company's word.
+Signers that approved different versions could still [send the goods twice](versions-of-closed-copies-send-goods-twice.md).
 
 **Tests.** `TestClosedCopiesSendNoGoodsOnTwoChannels`, `TestVersionOfClosedCopyKeepsTheSignersOfItsChannels`.
