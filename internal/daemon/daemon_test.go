@@ -43,6 +43,8 @@ const (
 	mountPointFault = "mount-point"
 	// unprivilegedFault is a corruptReadFault in a process that does not run as root.
 	unprivilegedFault = "unprivileged"
+	// failedProbeFault fails the syncs of the disk probe, with or without markerKey.
+	failedProbeFault = "failed-probe"
 	// risingErasure is no fault. Each status reports a higher erased position than the previous one.
 	risingErasure = "rising-erasure"
 	// shortBackupTimeout is no fault.
@@ -74,6 +76,8 @@ func TestMain(m *testing.M) {
 	}
 	switch os.Getenv(faultVariable) {
 	case noFault:
+	case failedProbeFault:
+		daemon.FailDiskProbes(syscall.EIO)
 	case risingErasure:
 		options.NewMachine = newErasingMachine
 	case shortBackupTimeout:

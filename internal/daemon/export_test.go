@@ -40,6 +40,9 @@ func SkipBlocksAtStart() { startVerificationBytes = 0 }
 // AssumeMountPoints makes this process treat every data directory as a mount point.
 func AssumeMountPoints() { isMountPoint = func(string) bool { return true } }
 
+// FailDiskProbes makes each disk probe of this process fail with cause.
+func FailDiskProbes(cause error) { syncProbeFile = func(*os.File) error { return cause } }
+
 // AssumeFullDisk makes this process find no room for a second copy of a store.
 func AssumeFullDisk() { measureFreeBytes = func(string) (uint64, error) { return 0, nil } }
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer"
 	"pinegate.example/cordon/internal/require"
@@ -236,16 +236,25 @@ func TestChangedModeCountsAsCopyOnlyAfterKill(t *testing.T) {
 }
 
 func TestCommandOnStoppedStoreKeepsEvidenceOfWriteBack(t *testing.T) {
-	directory := t.TempDir()
-	c := configuration{config: transporttest.NewConsortium(t).BuildNodeConfig(t, transporttest.Maker.Orderer(0))}
-	c.config.DataDirectory, c.directory = directory, require.Value(ledger.NewDirectory(c.config.Directory, crypto.NewSuite()))
-	require.NoError(t, require.Value(pebblekv.Open(directory, selectStoreOptions(c.config))).Close())
-	require.NoError(t, errors.Join(WriteIdentityFile(directory), require.Value(createHeartbeat(directory)).file.Close()))
-	path := filepath.Join(directory, pebblekv.ListSyncedFileNames()[1])
-	waitForLaterFileTime(t)
-	require.NoError(t, os.Chtimes(path, time.Time{}, readCopiedFile(path).modification))
-	require.NoError(t, c.useStoppedStore(func(*pebblekv.Store) error { return nil }))
-	if !require.Value(isCopiedDirectory(directory)) {
-		t.Error("the directory counts as the original")
+	for name, runCommand := range map[string]func(configPath string) error{
+		"report": func(configPath string) error {
+			_, err := WriteReport(configPath, filepath.Join(t.TempDir(), "report"))
+			return err
+		},
+		"replay": PrepareReplay,
+	} {
+		directory, configPath := t.TempDir(), filepath.Join(t.TempDir(), "config.json")
+		nodeConfig := transporttest.NewConsortium(t).BuildNodeConfig(t, transporttest.Maker.Orderer(0))
+		nodeConfig.DataDirectory = directory
+		require.NoError(t, config.SaveNodeConfig(configPath, nodeConfig))
+		require.NoError(t, require.Value(pebblekv.Open(directory, selectStoreOptions(nodeConfig))).Close())
+		require.NoError(t, errors.Join(WriteIdentityFile(directory), require.Value(createHeartbeat(directory)).file.Close()))
+		path := filepath.Join(directory, pebblekv.ListSyncedFileNames()[1])
+		waitForLaterFileTime(t)
+		require.NoError(t, os.Chtimes(path, time.Time{}, readCopiedFile(path).modification))
+		require.NoError(t, runCommand(configPath))
+		if !require.Value(isCopiedDirectory(directory)) {
+			t.Errorf("after the command %s, the directory counts as the original", name)
+		}
 	}
 }

@@ -38,6 +38,11 @@ func loadConfiguration(path string) (loaded configuration, err error) {
 // protocol that is a restart. The process keeps its memory and its open store, so it is brief.
 func (d *daemon) runHost(ctx context.Context, store kv.Store, adminHandlers map[string]http.Handler) error {
 	isOrderer := ledger.NodeID(d.config.Node).Role() == ledger.RoleOrderer
+	var probe diskProbe
+	if store != nil {
+		probe = createDiskProbe(d.config.DataDirectory)
+		defer probe.closeFile()
+	}
 	for ctx.Err() == nil {
 		if store != nil {
 			if err := d.checkStoreOwner(store); err != nil {
@@ -89,6 +94,7 @@ func (d *daemon) runHost(ctx context.Context, store kv.Store, adminHandlers map[
 					defer stopMachine()
 					return defaultScrubSchedule.scrubStore(machineContext, store, machine)
 				})
+				return AddIdleChecks(env, machine, probe.writeAndSync), nil
 			}
 			return machine, err
 		}, host.WithAdminHandlers(adminHandlers), host.WithOperatorHandlers(operatorHandlers), host.WithMissingReserveBytes(&d.missingReserveBytes),

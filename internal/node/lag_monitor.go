@@ -1,9 +1,17 @@
 package node
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // ContributionTimeout is how long a node's stored work may trail what is required of it before the node is not ready.
 const ContributionTimeout = 20 * time.Second
+
+// DescribeStalledDisk returns the Status.UnreadyCause of a node whose write has exceeded ContributionTimeout.
+func DescribeStalledDisk() string {
+	return fmt.Sprintf("its disk has not finished a write in %s", ContributionTimeout)
+}
 
 // LagMonitor detects a node whose progress stays behind a target, and which therefore could not replace a peer that fails.
 // It compares counters and no clocks, so it needs no knowledge of the cause.

@@ -33,6 +33,12 @@ type FileOwner interface {
 	NewScrubber() Scrubber
 }
 
+// ClockWatcher is a Machine that cannot do its part with a wrong clock.
+type ClockWatcher interface {
+	// WatchClock precedes Start. It makes the machine compare its clock with its peers' periodically, and report a difference in its status.
+	WatchClock()
+}
+
 // Scrubber verifies stored files in steps.
 type Scrubber interface {
 	// VerifyNext reads about maxBytes, and reports whether every file has now been verified.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -11,9 +12,6 @@ import (
 // so the voter asks the leader for its clock instead. v0.1.0, which may lead in format 1, does not know that request.
 func (v *voter) observeProposalTime(header *ledger.Header, receivedAt time.Time) {
 	offset := header.GetClockOffset(receivedAt)
-	if offset.Abs() > ledger.MaxClockError && header.GetRules().HasClockEras {
-		v.log.clockWatch.start(v.log)
-	}
 	switch {
 	case offset >= -ledger.MaxClockError:
 		v.setClockOffset(offset)
@@ -21,22 +19,27 @@ func (v *voter) observeProposalTime(header *ledger.Header, receivedAt time.Time)
 		v.setClockOffset(0)
 	default:
 		v.clockPeer = v.replica.GetLeader()
-		v.sendClockCheck(&wire.ClockCheck{AskedAtNs: v.log.env.Now().UnixNano()}, v.clockPeer)
+		v.log.send(buildClockRequest(v.log.env), v.clockPeer)
 	}
 }
 
 func (v *voter) setClockOffset(offset time.Duration) { v.proposalClockOffset, v.clockPeer = offset, 0 }
 
-func (v *voter) sendClockCheck(check *wire.ClockCheck, to ledger.NodeID) {
-	v.log.send(&wire.Message{Body: &wire.Message_ClockCheck{ClockCheck: check}}, to)
+func buildClockRequest(env node.Env) *wire.Message {
+	return &wire.Message{Body: &wire.Message_ClockCheck{ClockCheck: &wire.ClockCheck{AskedAtNs: env.Now().UnixNano()}}}
+}
+
+func buildClockAnswer(env node.Env, request *wire.ClockCheck) *wire.Message {
+	answer := &wire.ClockCheck{AskedAtNs: request.GetAskedAtNs(), Answer: true, AnsweredAtNs: env.Now().UnixNano()}
+	return &wire.Message{Body: &wire.Message_ClockCheck{ClockCheck: answer}}
 }
 
 func (v *voter) handleClockCheck(from ledger.NodeID, check *wire.ClockCheck) {
 	if !check.GetAnswer() {
-		v.sendClockCheck(&wire.ClockCheck{AskedAtNs: check.GetAskedAtNs(), Answer: true, AnsweredAtNs: v.log.env.Now().UnixNano()}, from)
+		v.log.send(buildClockAnswer(v.log.env, check), from)
 		return
 	}
-	if v.log.clockWatch.handleAnswer(from, check); from == v.clockPeer {
+	if from == v.clockPeer {
 		// A delay only makes the answer later, so one that precedes its request shows a difference of the clocks.
 		v.proposalClockOffset = min(time.Unix(0, check.AnsweredAtNs).Sub(time.Unix(0, check.AskedAtNs)), 0)
 	}

@@ -11,52 +11,65 @@ import (
 
 const clockWatchPeriod = 2 * time.Second
 
-// clockWatch decides whether this orderer's own clock is why it has refused a proposal. It asks the cluster's other
-// orderers for theirs, and repeats that while over f of them differ, so that it notices a correction without further proposals.
+// clockWatch compares this orderer's clock with those of its cluster's other orderers, periodically and on each new connection.
+// It needs no block, so it also works in an idle cluster.
 type clockWatch struct {
-	env        node.Env
-	faultBound int
-	timer      node.Timer
-	// log carries the requests.
-	log *collectionLog
-	// differingPeers has the peers whose last answer was over ledger.MaxClockError outside its round trip.
+	orderer *Orderer
+	// timer is nil before WatchClock. The orderer then only answers.
+	timer node.Timer
+	// differingPeers has the connected peers whose last answer was over ledger.MaxClockError outside its round trip.
 	differingPeers map[ledger.NodeID]bool
 }
 
-func newClockWatch(env node.Env, faultBound int) *clockWatch {
-	w := &clockWatch{env: env, faultBound: faultBound, differingPeers: map[ledger.NodeID]bool{}}
-	w.timer = env.NewTimer(func() {
-		if w.isSkewed() && w.log.voter != nil {
-			w.start(w.log)
-		} else {
-			clear(w.differingPeers)
-		}
-	})
-	return w
+// WatchClock implements node.ClockWatcher.
+func (o *Orderer) WatchClock() {
+	o.clockWatch.timer = node.NewPeriodicTimer(o.env, o.clockWatch.startRound)
 }
 
-// start takes a log in which this orderer votes.
-func (w *clockWatch) start(log *collectionLog) {
-	if w.timer.IsRunning() {
+func (w *clockWatch) startRound() {
+	if w.timer == nil {
 		return
 	}
-	w.log = log
 	w.timer.Reset(clockWatchPeriod)
-	for _, peer := range log.clusterPeers {
-		log.voter.sendClockCheck(&wire.ClockCheck{AskedAtNs: w.env.Now().UnixNano()}, peer)
+	for _, peer := range w.orderer.clusterPeers {
+		w.sendRequest(peer)
 	}
 }
 
-func (w *clockWatch) handleAnswer(from ledger.NodeID, answer *wire.ClockCheck) {
-	if !w.timer.IsRunning() || !slices.Contains(w.log.clusterPeers, from) {
+// sendRequest must precede the requests of a catch-up on a connection, so that the answer arrives before the orderer is ready.
+func (w *clockWatch) sendRequest(peer ledger.NodeID) {
+	o := w.orderer
+	if w.timer == nil || len(o.logs) == 0 || !slices.Contains(o.clusterPeers, peer) {
 		return
 	}
-	askedAt, answeredAt := time.Unix(0, answer.AskedAtNs), time.Unix(0, answer.AnsweredAtNs)
-	if askedAt.Sub(answeredAt) > ledger.MaxClockError || answeredAt.Sub(w.env.Now()) > ledger.MaxClockError {
+	// An orderer of v0.3.0 answers only for a log in which it votes.
+	log := o.logs[max(slices.IndexFunc(o.logs, func(l *collectionLog) bool { return l.voter != nil }), 0)]
+	log.send(buildClockRequest(o.env), peer)
+}
+
+// handleCheck takes a ClockCheck from an orderer of this cluster. log is that of message, or nil.
+func (w *clockWatch) handleCheck(from ledger.NodeID, log *collectionLog, message *wire.Message) {
+	env, check := w.orderer.env, message.GetClockCheck()
+	if !check.Answer {
+		answer := buildClockAnswer(env, check)
+		answer.Collection = message.Collection
+		env.Send(answer, from)
+		return
+	}
+	if log != nil && log.voter != nil {
+		log.voter.handleClockCheck(from, check)
+	}
+	// A delay widens the round trip, so a slow or paused orderer never appears to have a wrong clock.
+	askedAt, answeredAt := time.Unix(0, check.AskedAtNs), time.Unix(0, check.AnsweredAtNs)
+	if w.timer != nil && max(askedAt.Sub(answeredAt), answeredAt.Sub(env.Now())) > ledger.MaxClockError {
 		w.differingPeers[from] = true
 	} else {
-		delete(w.differingPeers, from)
+		w.forgetPeer(from)
 	}
 }
 
-func (w *clockWatch) isSkewed() bool { return len(w.differingPeers) > w.faultBound }
+func (w *clockWatch) forgetPeer(peer ledger.NodeID) { delete(w.differingPeers, peer) }
+
+func (w *clockWatch) isSkewed() bool {
+	return len(w.differingPeers) > w.orderer.directory.OrdererFaults
+}

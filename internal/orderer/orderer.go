@@ -2,6 +2,7 @@ package orderer
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/crypto"
@@ -76,7 +77,7 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 		submissionVerifier: ledger.NewSubmissionVerifier(directory.Suite),
 		logByID:            map[ledger.CollectionID]*collectionLog{}, frontiers: vector.Frontiers{},
 	}
-	o.clockWatch = newClockWatch(env, directory.OrdererFaults)
+	o.clockWatch = &clockWatch{orderer: o, differingPeers: map[ledger.NodeID]bool{}}
 	o.announcer = vector.NewAnnouncer(env, o.self, directory, o.frontiers)
 	o.blockBudget = budget.New(env, directory.Parameters, o.self, o.pacer.AddLateness)
 	o.pacer.HandleFirewallLatency = o.blockBudget.AddFirewallLatency
@@ -159,6 +160,7 @@ func (o *Orderer) loadLogs() error {
 
 // Start implements node.Machine.
 func (o *Orderer) Start() {
+	o.clockWatch.startRound()
 	if o.anchorFetcher != nil {
 		o.anchorFetcher.Start()
 	}
@@ -177,6 +179,8 @@ func (o *Orderer) HandleMessage(from ledger.NodeID, message *wire.Message) {
 	switch {
 	case from.Role() == ledger.RoleClient:
 		err = o.handleClientMessage(from, log, message)
+	case message.GetClockCheck() != nil && slices.Contains(o.clusterPeers, from):
+		o.clockWatch.handleCheck(from, log, message)
 	case log != nil && (log.isFormerMember(from) || log.isWithheld(from, message, false)) && !log.isArchiveQuery(from, message):
 		// Nobody has told the sender, so this is no misbehavior.
 	case from.Role() == ledger.RoleOrderer && o.isSharedWith(from, message) && o.fetcher.HandleMessage(from, message):
@@ -236,6 +240,7 @@ func (o *Orderer) handleClientMessage(client ledger.NodeID, log *collectionLog, 
 // HandleLinkUp implements node.Machine.
 func (o *Orderer) HandleLinkUp(peer ledger.NodeID) {
 	if peer.Role() == ledger.RoleOrderer {
+		o.clockWatch.sendRequest(peer)
 		o.fetcher.HandleLinkChange(peer)
 		o.blockBudget.HandleLinkUp(peer)
 	}
@@ -252,6 +257,7 @@ func (o *Orderer) HandleLinkUp(peer ledger.NodeID) {
 // HandleLinkDown implements node.Machine.
 func (o *Orderer) HandleLinkDown(peer ledger.NodeID) {
 	if peer.Role() == ledger.RoleOrderer {
+		o.clockWatch.forgetPeer(peer)
 		o.fetcher.HandleLinkChange(peer)
 		for _, log := range o.logs {
 			if log.collection.HasMember(peer.Cluster().Company) {

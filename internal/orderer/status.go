@@ -23,9 +23,9 @@ func (o *Orderer) isNodeReady() bool {
 func (o *Orderer) describeUnreadyCause() string {
 	switch {
 	case o.disk.IsStalled():
-		return fmt.Sprintf("its disk has not finished a write in %s", node.ContributionTimeout)
+		return node.DescribeStalledDisk()
 	case o.clockWatch.isSkewed():
-		return fmt.Sprintf("its clock differs from those of its cluster by over %s, so it votes for no block", ledger.MaxClockError)
+		return fmt.Sprintf("its clock differs from those of its cluster by over %s", ledger.MaxClockError)
 	}
 	for _, l := range o.logs {
 		if l.voter != nil || l.isExemptFromReadiness() {

@@ -83,7 +83,7 @@ func (p pendingReload) awaitOutcome(ctx context.Context, configPath, socketPath,
 	if _, newestFormat := before.GetProgram(); outcome == OutcomeLoaded && newestFormat < ledger.Format4 {
 		outcome = OutcomeNeedsProgram // Its status has no LinkShortages.
 	} else if outcome == OutcomeLoaded && before.UnreadyCause != "" {
-		// The reload has discarded the node's evidence, so its status cannot show yet whether the cause remains.
+		// The reload has restarted the node's timeouts, so its status may not show yet whether the cause remains.
 		outcome = Outcome("the node has loaded it, but was not ready before: " + before.UnreadyCause + "; repair that before you stop or update another")
 	}
 	return outcome, errors.Join(os.RemoveAll(path), os.RemoveAll(getPendingReloadPath(updateDirectory)))

@@ -92,6 +92,7 @@ func TestNodeThatCouldReplaceNoPeerIsNotReady(t *testing.T) {
 			topology := newTopology(2, "a")
 			topology.CheckpointBytes = ledger.DefaultCheckpointBytes
 			s := newScenario(t, 0, topology)
+			s.addIdleChecks()
 			s.startNodes()
 			expected := test.listExpected(s)
 			test.setFault(s, expected[0], true)

@@ -23,7 +23,7 @@ That time may lag by 2 minutes, since a power loss can keep an inode's times and
 
 **The last second.** A copy from after the last heartbeat differs only in the store's files. An earlier argument held that detecting it needs a second sync for every vote. That overlooked that every sync
 already writes `LOG-TAIL` or `SYNCED-PREFIXES` in place, and that the store never renames or links either. After a crash they get the same check of their two times, before anything opens the store. It costs no write.
-A model-run test showed that `node backup` and `node report` at first opened a stopped store without that check, which erased the evidence (`TestCommandOnStoppedStoreKeepsEvidenceOfWriteBack`).
+A model-run test showed that `node backup` and `node report` at first opened a stopped store without that check, which erased the evidence. So did `node replay` (`TestCommandOnStoppedStoreKeepsEvidenceOfWriteBack`).
 
 **What remains.** A tool that keeps no times and writes in place leaves those files as the orderer's own writes do, so only the heartbeat's content shows it, after 2 minutes. One that keeps no times and renames its file within
 the same tick of the file system's clock is noticed only after the next heartbeat. A tool that compares only sizes writes neither file back. [A volume snapshot](../../old-disks-and-false-data.md#a-volume-snapshot-from-the-last-run) has the same effect and stays undetectable.

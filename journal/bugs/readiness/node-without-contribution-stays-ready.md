@@ -23,8 +23,8 @@
 
 **Cost.** While a seat is down, the company's other orderers are not ready. An executor with a missing peer sends one small message to each other peer every 5 s.
 
-**Limits.** A disk that hangs, or a clock that steps, shows only after the next transaction. An executor of v0.3.0 takes no part in the check of links.
-A reload or a restart discards this evidence. A model-run test showed that `apply` then called such a node working, so it now names the cause from before the reload. `/readyz` still answers 200 until the node has found the cause again.
+**Limits.** These checks need a transaction, so [periodic ones](idle-node-hides-disk-and-clock-faults.md) now cover the disk and the clock. An executor of v0.3.0 takes no part in the check of links.
+A reload or a restart discards this evidence. A model-run test showed that `apply` then called such a node working, so it now names the cause from before the reload. After a reload, `/readyz` still answers 200 until an executor has found its lag or its missing link again.
 
 An orderer whose flushes take less than 20 s is ready. A cluster that needs it [commits at its pace](slow-voter-joins-complaints-about-its-own-delay.md).
 
