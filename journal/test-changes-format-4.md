@@ -207,3 +207,8 @@ The losses now end after the same 10 minutes. The test then requires the transfe
 ## A review of the test of lost requests
 
 A model that had not written it read `TestLostPartRequestsMakeTransferSkipNoNeededVersion`. It has the former expected failure's workload and final check. It also allows the transfer to wait until the losses end, which a permanent loss of the only useful requests requires.
+
+## A faulty peer that reports needed records as deleted
+
+`TestFaultyPeerMakesTransferSkipNoNeededVersion` replaces an expected failure, which required the transfer to end while the only honest peer was down. Only a transfer that skips the needed versions can do that.
+That peer now returns after a minute. The test then requires the transfer and the same receipt, also with two shards. It fails without the fix.

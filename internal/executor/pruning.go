@@ -29,6 +29,8 @@ type pruner struct {
 	readers, waiters []*pipeline
 	// siblingCheckpoints holds, by shard, the stable checkpoints that the company's other clusters have proved.
 	siblingCheckpoints map[int]ledger.Checkpoint
+	// baseCheckCount is the number of calls of checkReadersOfBase that wait for siblingCheckpoints.
+	baseCheckCount int
 	// pollTimer runs after a request to the siblings, and pauseTimer between two steps of the installer.
 	pollTimer, pauseTimer node.Timer
 	hasJob                bool
@@ -145,15 +147,25 @@ func (w *worker) hasPassedBase(header, last *ledger.Header, precedingHeight uint
 	if ledger.CollectionID(header.Collection) == w.collection.ID {
 		return w.getBase().GetHeight() == base.Height || header.GetLogSeconds() >= base.LogSeconds+header.VersionRetention.GetSeconds()/installDelayDivisor, nil
 	}
-	// Vectors never decrease.
-	if position, _ := header.GetVector().FindPosition(w.collection.ID); position >= base.Base.Position {
+	if w.hasEntryAfterBase(header, base) {
 		return true, nil
 	}
-	// The deletion does not rely on the timestamps. It waits for them so that a restore by v0.3.0 accepts the dependent's checkpoint.
-	if precedingHeight < base.Base.Height || !isAfterScheduling(header, header, last, base) {
+	if precedingHeight < base.Base.Height || !w.mayHavePassedBase(header, last, base) {
 		return false, nil
 	}
 	return w.isUnreadableAfter(header, last, precedingHeight)
+}
+
+// hasEntryAfterBase reports whether the vector of a dependent's header has reached the scheduling of base. Vectors never decrease.
+func (w *worker) hasEntryAfterBase(header *ledger.Header, base *wire.Snapshot) bool {
+	position, _ := header.GetVector().FindPosition(w.collection.ID)
+	return position >= base.Base.Position
+}
+
+// mayHavePassedBase is hasPassedBase for a dependent, with only the timestamps as evidence of the order of the two logs.
+// The deletion does not rely on those. It waits for them so that a restore by v0.3.0 accepts the dependent's checkpoint.
+func (w *worker) mayHavePassedBase(header, last *ledger.Header, base *wire.Snapshot) bool {
+	return w.hasEntryAfterBase(header, base) || isAfterScheduling(header, header, last, base) && !w.mayBeReadAfter(header, last)
 }
 
 // hasPassedAtSighting reports whether the block of reader with sighting, which may be the zero value, is stored and has passed
@@ -259,7 +271,7 @@ func (p *pipeline) handleSiblingHeights(from ledger.NodeID, message *wire.Execut
 		p.sendToExecutors(&wire.ExecutorMessage{Body: &wire.ExecutorMessage_HeightReport{HeightReport: report}}, from)
 	case message.GetHeightReport() == nil:
 		return false
-	case len(p.pruner.waiters) > 0:
+	case len(p.pruner.waiters) > 0, p.pruner.baseCheckCount > 0:
 		known := p.pruner.siblingCheckpoints[cluster.Shard]
 		checkpoint, err := w.directory.AdvanceCheckpoint(w.collection.ID, cluster, known, message.GetHeightReport().Checkpoint)
 		if err != nil {

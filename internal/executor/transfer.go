@@ -49,7 +49,7 @@ func (p *pipeline) startRecordTransfer(checkpoint ledger.Checkpoint) {
 	p.replica.FetchState(statesync.CatchUp{
 		Stored:        &wire.ChainPoint{Height: stored.height, Position: stored.position, Digest: stored.digest[:]},
 		StoredLogCost: stored.logCost, CheckpointHeight: checkpoint.Height, Sink: sink,
-		LacksGenesis: !p.hasGenesis, GetLatestCheckpoint: p.getLatestCheckpoint,
+		LacksGenesis: !p.hasGenesis, GetLatestCheckpoint: p.getLatestCheckpoint, CheckReaders: p.checkReadersOfBase,
 	}, func(isCommitted bool) {
 		if !isCommitted {
 			p.isStalled = true

@@ -18,6 +18,7 @@ func init() {
 		mutation{"Membership: a cycle closes together", ordererFile, "!log.hasApprovedClosure() || ", ""},
 		mutation{"Membership: omitted members hold back deletions", "internal/executor/pruning.go", "unawareCount >= minOmittingQuorum", "unawareCount < 0"},
 		mutation{"Retention: an unreadable dependent needs a tag", "internal/executor/pruning.go", "min(p.tagHistory.findPrecedingHeight(reader.worker.collection.ID, height), lastHeight)", "lastHeight"},
+		mutation{"Retention: one peer's word skips no version", "internal/executor/statesync/oldest_origin.go", "len(bases) == 0 || isUnanimous", "len(bases) == 0 || isUnanimous || true"},
 		mutation{"Retention: a transfer skips only deleted records", "internal/executor/statesync/catch_up.go", "r.continueFromOldestOrigin(c, certified)", "r.fetchSnapshot(c, certified, r.retryAfterAbandonment)"},
 		mutation{"Membership: a former member holds back the horizon", "internal/orderer/horizon.go", "len(log.listAwaitedMembers()) > 0", "false"},
 		mutation{"Membership: no vote for a withdrawn addition", "internal/orderer/voter.go", "v.log.collection.IsWithdrawn(header.Change)", "false"},

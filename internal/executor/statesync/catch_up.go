@@ -15,7 +15,7 @@ const (
 	// A snapshot is abandoned after minFailureCount failures of one part, one more for each peer, and one more for
 	// each costPerFailure of its cost. A peer may have to pass all later keys in order to read one chunk.
 	minFailureCount, costPerFailure = 1, 64 << 20
-	// After maxSnapshotAttempts abandoned snapshots in a row, a transfer copies every record instead, or starts an originSearch.
+	// After maxSnapshotAttempts abandoned snapshots in a row, a transfer copies every record instead, or turns to another base.
 	maxSnapshotAttempts = 3
 	// snapshotRetryDelay lets the stable checkpoint arrive that has replaced an abandoned snapshot.
 	snapshotRetryDelay = 250 * time.Millisecond
@@ -34,6 +34,8 @@ type CatchUp struct {
 	// GetLatestCheckpoint returns the height of the current stable checkpoint, and a sink that certifies its digest.
 	// That is nil if the executor lacks the checkpoint's key epoch.
 	GetLatestCheckpoint func() (height uint64, sink RecordSink)
+	// CheckReaders tells done whether the stable checkpoints of all readers are consistent with an installation of base.
+	CheckReaders func(base *wire.Snapshot, done func(havePassed bool))
 }
 
 // isOutdated reports whether a later checkpoint is stable by now.
@@ -118,7 +120,7 @@ func (r *Replica) continueFromBase(c CatchUp, schedule *wire.SnapshotSchedule) {
 		r.retryTimer.Reset(snapshotRetryDelay)
 	case certified.Height == installed.GetHeight() || !c.LacksGenesis && c.Stored.Height >= certified.Height && r.scope.getHistoryGap() == nil:
 		r.skipSnapshot(c)
-	case r.hasExhaustedAttempts():
+	case len(r.scope.peers) == 0:
 		r.startOriginSearch(c, certified)
 	default:
 		r.continueFromOldestOrigin(c, certified)
@@ -130,7 +132,7 @@ func (r *Replica) hasExhaustedAttempts() bool {
 	return r.abandonedCount >= maxSnapshotAttempts || len(r.scope.peers) == 0
 }
 
-func (r *Replica) retryAfterAbandonment() {
+func (r *Replica) retryAfterAbandonment(*partTransfer) {
 	r.abandonedCount++
 	r.retryTimer.Reset(snapshotRetryDelay)
 }
@@ -157,7 +159,7 @@ func (r *Replica) estimateMissingCost(c CatchUp, probe *scheduleSink) uint64 {
 }
 
 // fetchSnapshot completes the transfer from certified, or abandons it. It then calls handleAbandonment, unless no peer has refused a base.
-func (r *Replica) fetchSnapshot(c CatchUp, certified *wire.Snapshot, handleAbandonment func()) {
+func (r *Replica) fetchSnapshot(c CatchUp, certified *wire.Snapshot, handleAbandonment func(*partTransfer)) {
 	logger := r.scope.env.Logger().With("collection", r.scope.collection.Name, "height", certified.Height)
 	logger.Info("fetching a snapshot", "cost", certified.Cost)
 	r.transferCost.snapshotCost = certified.Cost
@@ -178,12 +180,12 @@ func (r *Replica) fetchSnapshot(c CatchUp, certified *wire.Snapshot, handleAband
 		if sink.receiver != nil {
 			r.suppliedHeight = certified.Height
 		}
-		// Timeouts do not show that the peers lack a base, and an originSearch would skip versions that they keep for a reader.
-		if certified.Base != nil && !r.isSearching && !transfer.isRefused {
+		// Timeouts do not show that the peers lack a base.
+		if certified.Base != nil && !r.isSearching && len(transfer.refusingPeers) == 0 {
 			r.retryTimer.Reset(snapshotRetryDelay)
 			return
 		}
-		handleAbandonment()
+		handleAbandonment(transfer)
 	})
 	if r.isSearching && len(r.scope.peers) > 0 {
 		transfer.startTableRecovery(func(chunkIndex int, copies [][]byte, faultBound int) (map[int][]byte, error) {
@@ -197,7 +199,7 @@ func (r *Replica) fetchLastRecords(c CatchUp, span recordSpan, baseLogCost uint6
 	var watch *replacementWatch
 	finish := func(*recordTransfer) {
 		watch.stop()
-		r.abandonedCount = 0
+		r.resetAttempts()
 		removeAbandoned := func() error { return r.scope.store.RemoveReceivedSnapshots(r.scope.getID(), span.lastHeight) }
 		r.scope.runJob(removeAbandoned, func() { r.finishCatchUp(true) })
 	}

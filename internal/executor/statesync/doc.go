@@ -3,6 +3,8 @@
 //	service.go    what the collections of a node share; replica.go is one collection's part
 //	genesis.go    fetches a genesis
 //	catch_up.go   fetches a snapshot and the later block records, through a stable checkpoint
+//	oldest_origin.go  selects the base from which a transfer starts
+//	header.go     fetches the header of one certified block
 //	origin_search.go  finds an earlier base or the genesis to start from, if no peer has the certified base
 //	replacement.go  ends a slow transfer of records once a later snapshot is cheaper
 //	steps.go  stores the records of a long transfer in the order in which a retention deletes them

@@ -45,7 +45,8 @@ func (r *Replica) FetchGenesis(canFetchBase func() bool, done func(root records.
 		r.awaitBaseCheckpoint(canFetchBase, func() { finishFetching(false) })
 		return
 	}
-	transfer := r.fetchParts(genesisHeight, math.MaxInt, func(list records.ChunkList) (_ chunkReceiver, err error) {
+	var transfer *partTransfer
+	transfer = r.fetchParts(genesisHeight, math.MaxInt, func(list records.ChunkList) (_ chunkReceiver, err error) {
 		if root, err = list.ComputeRoot(); err != nil || !r.isGenesisRoot(root) {
 			return nil, fmt.Errorf("%w: chunk list does not match the descriptor", records.ErrInvalidChunk)
 		}
@@ -55,6 +56,7 @@ func (r *Replica) FetchGenesis(canFetchBase func() bool, done func(root records.
 		if isComplete {
 			r.scope.runJob(receiver.Finish, func() { finishFetching(true) })
 		} else {
+			r.refusedOrigins[genesisHeight] = transfer.isRefusedByAll()
 			finishFetching(false)
 		}
 	})

@@ -1,7 +1,6 @@
 package statesync
 
 import (
-	"cmp"
 	"slices"
 
 	"pinegate.example/cordon/internal/fetch"
@@ -11,7 +10,8 @@ import (
 
 // A base is certified long before the dependents and the other shards have passed it, and only its installation shows that they have.
 // If g+1 executors skipped the versions before a base that is merely certified, no reader of those could reach another checkpoint.
-// A transfer therefore skips only the records that no peer supplies, and fetches the base that has replaced them.
+// A transfer therefore skips only the records that no peer supplies, and fetches the base that has replaced them. One peer's
+// word does not show that: every peer must have refused each earlier origin, or the readers must have passed that base.
 
 // historySurvey stores nothing. It lists the steps and the certified bases in the records that the peers still have.
 type historySurvey struct {
@@ -29,14 +29,17 @@ func (s *historySurvey) StoreRecord(encoded []byte, digest ledger.Hash) (*wire.C
 	return parent, err
 }
 
-// findOldestBase returns the first base that the surveyed records follow without a gap, or nil.
-func (s *historySurvey) findOldestBase() *wire.Snapshot {
+// listBases returns, in ascending order, the bases that the surveyed records follow without a gap, or else certified.
+func (s *historySurvey) listBases(certified *wire.Snapshot) (bases []*wire.Snapshot) {
 	for _, base := range slices.Backward(s.bases) {
 		if base.Height >= s.lowestHeight {
-			return base
+			bases = append(bases, base)
 		}
 	}
-	return nil
+	if len(bases) == 0 {
+		return []*wire.Snapshot{certified}
+	}
+	return bases
 }
 
 // continueFromOldestOrigin fetches the records after this executor's own state or, if the peers have deleted some, after their
@@ -57,14 +60,58 @@ func (r *Replica) continueFromOldestOrigin(c CatchUp, certified *wire.Snapshot) 
 	}
 	t.done = func() {
 		survey.lowestHeight, r.survey = t.verified.height, survey
-		if survey.lowestHeight == storedHeight && !c.LacksGenesis {
+		switch {
+		case survey.lowestHeight > storedHeight:
+			r.fetchOldestBase(c, survey.listBases(certified), len(t.lackingPeers) == len(r.scope.peers))
+		case c.LacksGenesis:
+			r.fetchOldestBase(c, survey.listBases(certified), r.refusedOrigins[genesisHeight])
+		default:
 			r.skipSnapshot(c)
-		} else {
-			r.fetchSnapshot(c, cmp.Or(survey.findOldestBase(), certified), r.retryAfterAbandonment)
 		}
 	}
 	// A silent peer may have the records, so only answers end the survey.
 	t.isObsolete = func() bool { return t.isPrunedAtPeer || len(t.lackingPeers) == len(r.scope.peers) }
 	t.abandon = t.done
 	t.startFetching()
+}
+
+// fetchOldestBase continues from the first of bases that is not abandoned. isUnanimous is true if every peer has refused what precedes them.
+func (r *Replica) fetchOldestBase(c CatchUp, bases []*wire.Snapshot, isUnanimous bool) {
+	var lastRefused *wire.Snapshot
+	for ; len(bases) > 0; lastRefused, bases = bases[0], bases[1:] {
+		isRefusedByAll, isRefused := r.refusedOrigins[bases[0].Height]
+		if !isRefused {
+			break
+		}
+		isUnanimous = isUnanimous && isRefusedByAll
+	}
+	continueTransfer := func(maySkip bool) {
+		switch {
+		case maySkip:
+			r.fetchSnapshot(c, bases[0], r.countRefusal)
+		case lastRefused != nil:
+			r.startOriginSearch(c, lastRefused)
+		default:
+			r.scope.env.Logger().Warn("a state transfer waits for another executor, which may have versions that are still needed",
+				"collection", r.scope.collection.Name, "base_height", bases[0].Height)
+			r.retryTimer.Reset(exhaustedSearchDelay)
+		}
+	}
+	if len(bases) == 0 || isUnanimous {
+		continueTransfer(len(bases) > 0)
+	} else {
+		c.CheckReaders(bases[0], continueTransfer)
+	}
+}
+
+// countRefusal retries after the abandoned transfer of a base, and gives that base up after maxSnapshotAttempts.
+func (r *Replica) countRefusal(transfer *partTransfer) {
+	if r.retryAfterAbandonment(transfer); r.hasExhaustedAttempts() {
+		r.abandonedCount, r.refusedOrigins[transfer.height] = 0, transfer.isRefusedByAll()
+	}
+}
+
+func (r *Replica) resetAttempts() {
+	r.abandonedCount = 0
+	clear(r.refusedOrigins)
 }

@@ -9,7 +9,7 @@ import (
 // exhaustedSearchDelay is the pause after an originSearch that has found nothing.
 const exhaustedSearchDelay = 2 * time.Second
 
-// originSearch runs if no peer supplies the certified base. That base may exist nowhere: an executor installs it only later,
+// originSearch runs if no peer supplies a base that the transfer may use. That base may exist nowhere: an executor installs it only later,
 // and a repair discards what it has computed. What the executors do have is an origin, which is an earlier base or the
 // genesis, and the block records after it. The search therefore tries the bases in descending order, each also from damaged
 // copies, and last the records after this executor's own state. The checkpoint that scheduled a base certifies the previous one.
@@ -21,7 +21,8 @@ type originSearch struct {
 }
 
 func (r *Replica) startOriginSearch(c CatchUp, certified *wire.Snapshot) {
-	r.abandonedCount, r.isSearching = 0, true
+	r.resetAttempts()
+	r.isSearching = true
 	(&originSearch{replica: r, catchUp: c, verified: chainCursor{height: c.CheckpointHeight}}).tryOrigin(certified)
 }
 
@@ -30,7 +31,7 @@ func (s *originSearch) tryOrigin(certified *wire.Snapshot) {
 	r, c := s.replica, s.catchUp
 	switch {
 	case certified.GetBase() != nil && (c.LacksGenesis || certified.Height > max(c.Stored.Height, r.scope.getInstalledHeight())):
-		r.fetchSnapshot(c, certified, func() { s.findPreviousBase(certified) })
+		r.fetchSnapshot(c, certified, func(*partTransfer) { s.findPreviousBase(certified) })
 	case !c.LacksGenesis:
 		r.skipSnapshot(c)
 	case len(r.scope.peers) == 0:

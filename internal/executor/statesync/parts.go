@@ -46,8 +46,8 @@ type partTransfer struct {
 	// canSkip, unless nil, reports whether to give up on a part that a peer has deleted and that no other supplies.
 	canSkip         func() bool
 	isDeletedAtPeer bool
-	// isRefused is set once a peer has answered without the requested part, or with an invalid one.
-	isRefused bool
+	// refusingPeers have answered without a requested part, or with an invalid one.
+	refusingPeers map[ledger.NodeID]bool
 	// recovery, unless nil, takes over the chunks that no peer supplies.
 	recovery *tableRecovery
 }
@@ -63,7 +63,7 @@ func (r *Replica) fetchParts(
 ) *partTransfer {
 	t := &partTransfer{
 		scope: r.scope, height: height, maxFailureCount: maxFailureCount, openReceiver: openReceiver, done: done,
-		unrequested: []uint32{chunkListPart}, failureCounts: map[uint32]int{},
+		unrequested: []uint32{chunkListPart}, failureCounts: map[uint32]int{}, refusingPeers: map[ledger.NodeID]bool{},
 	}
 	t.advance()
 	return t
@@ -109,13 +109,18 @@ func (t *partTransfer) requestPart(part uint32) {
 		return
 	}
 	request := t.buildPartRequest(&wire.PartRequest{Part: part, Height: t.height}, t.peers, func(source ledger.NodeID, data []byte) {
-		t.storePart(part, data, func(cause error) { t.fetcher.RejectPeer(source, cause) })
+		t.storePart(part, data, func(cause error) {
+			t.refusingPeers[source] = true
+			t.fetcher.RejectPeer(source, cause)
+		})
 	})
 	handleResponse := request.HandleResponse
 	request.HandleResponse = func(source ledger.NodeID, response *wire.Message) error {
 		t.isDeletedAtPeer = t.isDeletedAtPeer || response.GetExecutor().GetStatePart().GetUnavailable()
 		err := handleResponse(source, response)
-		t.isRefused = t.isRefused || err != nil
+		if err != nil {
+			t.refusingPeers[source] = true
+		}
 		return err
 	}
 	if request.HandleFailure = func() { t.noteFailure(part) }; part != chunkListPart {
@@ -123,6 +128,8 @@ func (t *partTransfer) requestPart(part uint32) {
 	}
 	t.requested = append(t.requested, &partRequest{part, t.fetcher.StartTransfer(request)})
 }
+
+func (t *partTransfer) isRefusedByAll() bool { return len(t.refusingPeers) == len(t.peers) }
 
 func (t *partTransfer) noteFailure(part uint32) {
 	t.failureCounts[part]++
@@ -167,7 +174,6 @@ func (t *partTransfer) storePart(part uint32, data []byte, rejectSource func(cau
 	}, func() {
 		if t.storingCount--; peerError != nil {
 			t.unrequested = slices.Insert(t.unrequested, 0, part)
-			t.isRefused = true
 			rejectSource(peerError)
 			t.noteFailure(part)
 			return

@@ -140,7 +140,7 @@ func (t *recordTransfer) handleFailure() {
 
 func (t *recordTransfer) handlePage(from ledger.NodeID, response *wire.Message) error {
 	page, expected := response.GetExecutor().GetRecordPage(), t.buildRequest(from)
-	if page == nil && !slices.Contains(t.lackingPeers, from) {
+	if (page == nil || page.Pruned) && !slices.Contains(t.lackingPeers, from) {
 		t.lackingPeers = append(t.lackingPeers, from)
 	}
 	if actual := page.GetRequest(); actual.GetHeight() != expected.Height || actual.Offset != expected.Offset || actual.LowestHeight != expected.LowestHeight {

@@ -73,6 +73,8 @@ type Replica struct {
 	isOutdated     func() bool
 	retryTimer     node.Timer
 	abandonedCount int
+	// refusedOrigins has the heights of the abandoned genesis and bases, with true if every peer has refused that one.
+	refusedOrigins map[uint64]bool
 	// suppliedHeight is that of the last abandoned snapshot whose chunk list a peer has supplied.
 	suppliedHeight uint64
 	// replaceableLogCost is the log's cost at the checkpoint of the running FetchState, or zero if that cannot use snapshots.
@@ -82,7 +84,7 @@ type Replica struct {
 // NewReplica returns the replica of the collection of readiness. isGenesisRoot checks a root against the descriptor, also in jobs.
 // The StoreRecord of historySink gets the records before an installed snapshot.
 func (s *Service) NewReplica(readiness *Readiness, isGenesisRoot func(records.GenesisRoot) bool, historySink RecordSink) *Replica {
-	r := &Replica{scope: readiness.scope, readiness: readiness, isGenesisRoot: isGenesisRoot}
+	r := &Replica{scope: readiness.scope, readiness: readiness, isGenesisRoot: isGenesisRoot, refusedOrigins: map[uint64]bool{}}
 	r.history = &historyFetcher{scope: r.scope, pacer: newPacer(r.scope), sink: historySink}
 	r.snapshots = &snapshotRunner{scope: r.scope, pacer: newPacer(r.scope)}
 	r.retryTimer = s.env.NewTimer(func() { r.finishCatchUp(false) })

@@ -133,9 +133,11 @@ func computePause(costBytes int, elapsed time.Duration) time.Duration {
 }
 
 func (p *peerReader) loadRecordPage(request *wire.RecordRequest, storeCost uint64) (_ *wire.ExecutorMessage, costBytes int, _ error) {
-	page := &wire.RecordPage{Request: request, StoreCost: storeCost, Pruned: p.getBase() != nil && request.Height <= p.getBase().Height}
+	base := p.getBase()
+	page := &wire.RecordPage{Request: request, StoreCost: storeCost, Pruned: base != nil && request.Height <= base.Height}
 	offset, remainingBytes := request.Offset, uint64(pageBytes)
-	for height := request.Height; height >= max(request.LowestHeight, 1) && remainingBytes > 0 && !page.Pruned; height-- {
+	// A page ends at the base, although the store may still have earlier records: the requester infers the base from that end.
+	for height := request.Height; height >= max(request.LowestHeight, base.GetHeight()+1) && remainingBytes > 0; height-- {
 		record, readBytes, err := p.loadRecord(height)
 		costBytes += recordCostBytes + readBytes
 		isMissing := offset >= uint64(len(record))

@@ -13,59 +13,6 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// checkReadAfterTransferFromFaultyPeer restarts an executor below the certified base, while its only running peer is faulty.
-// If reportsPruned is set, that peer reports the missing records as deleted. It returns an error unless the two honest
-// executors then execute the dependent's pending read.
-func checkReadAfterTransferFromFaultyPeer(t *testing.T, reportsPruned bool) error {
-	s := newScenario(t, 0, sim.NewTopology(1, 0, 1, 0, "a+b+c", "a+b"))
-	all, dependent := s.FindCollection("a+b+c"), s.FindCollection("a+b")
-	restarted, honestPeer, faultyPeer := s.GetNode(firstCluster.Executor(0)), s.GetNode(firstCluster.Executor(1)), s.makeFaulty(firstCluster.Executor(2))
-	s.startNodes()
-	s.retainVersionsOf(all)
-	s.commitBlocks(all, 1)
-	s.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
-		return to.Role() == ledger.RoleExecutor && to.Cluster() == firstCluster && message.Collection == uint64(dependent.ID) && hasDelivery(message)
-	}
-	s.requireApplied(s.submitCopy(2, dependent, all))
-	storedHeight := s.getStatus(restarted.ID, all).Height
-	restarted.Crash(sim.KillProcess)
-	s.rewriteForRetentions(all)
-
-	honestPeer.Crash(sim.KillProcess)
-	faultyPeer.setVariant(byzantine.Variant{Install: func(n *byzantine.Node) {
-		n.OnSend = func(_ ledger.NodeID, message *wire.Message) bool {
-			if page := message.GetExecutor().GetRecordPage(); reportsPruned && page != nil && page.Request.LowestHeight <= storedHeight+1 {
-				page.Pruned, page.Fragments, page.Truncated = true, nil, false
-			}
-			return message.Collection != uint64(dependent.ID)
-		}
-	}})
-	restarted.Restart()
-	height := s.getTip(all).Height
-	s.runUntil("the transfer", func() bool { return s.getStatus(restarted.ID, all).Height >= height })
-	honestPeer.Restart()
-	return s.checkDependentResumes(dependent, restarted, honestPeer)
-}
-
-// checkDependentResumes ends all losses of messages, and returns an error unless dependent then answers a write.
-func (s *scenario) checkDependentResumes(dependent *ledger.Collection, restarted, honestPeer *sim.Node) error {
-	s.isDropped = nil
-	write := s.submitAdd(1, dependent, 0)
-	s.runFor(time.Minute)
-	if write.Receipt == nil {
-		return fmt.Errorf("the dependent has no receipt after 1 minute; its heights are %d at the restarted executor and %d at the honest peer",
-			s.getStatus(restarted.ID, dependent).Height, s.getStatus(honestPeer.ID, dependent).Height)
-	}
-	return nil
-}
-
-// See journal/bugs/irreplaceable-base/transfer-skips-needed-versions.md.
-func TestKnownBugFaultyPeerMakesTransferSkipNeededVersions(t *testing.T) {
-	t.Parallel()
-	require.NoError(t, checkReadAfterTransferFromFaultyPeer(t, false))
-	require.ExpectFailure(t, checkReadAfterTransferFromFaultyPeer(t, true), "the dependent has no receipt")
-}
-
 // One faulty orderer of the company sends the replaced approval to the faulty leader, which counts it for each orderer of that cluster.
 // See journal/bugs/directory-state/replaced-retention-still-applies.md.
 func TestKnownBugFaultyLeaderCommitsReplacedRetention(t *testing.T) {

@@ -1,0 +1,116 @@
+package scenarios
+
+import (
+	"cmp"
+	"fmt"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/sim/byzantine"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// checkReadAfterTransferFromFaultyPeer restarts an executor below the certified base, while its only running peer is faulty.
+// If reportsPruned is set, that peer reports the missing records as deleted. It returns an error unless the two honest
+// executors then execute the dependent's read, which is pending on the last shard.
+func checkReadAfterTransferFromFaultyPeer(t *testing.T, shardCount int, reportsPruned bool) error {
+	s := newScenario(t, 0, sim.NewTopology(shardCount, 0, 1, 0, "a+b+c", "a+b"))
+	all, dependent := s.FindCollection("a+b+c"), s.FindCollection("a+b")
+	restarted, honestPeer, faultyPeer := s.GetNode(firstCluster.Executor(0)), s.GetNode(firstCluster.Executor(1)), s.makeFaulty(firstCluster.Executor(2))
+	s.startNodes()
+	s.retainVersionsOf(all)
+	s.commitBlocks(all, 1)
+	laggingCluster := ledger.ClusterID{Company: 1, Shard: shardCount - 1}
+	s.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
+		return to.Role() == ledger.RoleExecutor && to.Cluster() == laggingCluster && message.Collection == uint64(dependent.ID) && hasDelivery(message)
+	}
+	s.requireApplied(s.submitCopy(2, dependent, all))
+	storedHeight := s.getStatus(restarted.ID, all).Height
+	restarted.Crash(sim.KillProcess)
+	s.rewriteForRetentions(all)
+	if shardCount > 1 {
+		s.runFor(time.Minute) // The probes let the first shard of the dependent pass the base.
+	}
+
+	honestPeer.Crash(sim.KillProcess)
+	faultyPeer.setVariant(byzantine.Variant{Install: func(n *byzantine.Node) {
+		n.OnSend = func(_ ledger.NodeID, message *wire.Message) bool {
+			if page := message.GetExecutor().GetRecordPage(); reportsPruned && page != nil && page.Request.LowestHeight <= storedHeight+1 {
+				page.Pruned, page.Fragments, page.Truncated = true, nil, false
+			}
+			return message.Collection != uint64(dependent.ID)
+		}
+	}})
+	restarted.Restart()
+	height := s.getTip(all).Height
+	isTransferred := func() bool { return s.getStatus(restarted.ID, all).Height >= height }
+	if reportsPruned {
+		s.runFor(time.Minute)
+	} else {
+		s.runUntil("the transfer", isTransferred)
+	}
+	honestPeer.Restart()
+	s.runUntil("the transfer beside the honest peer", isTransferred)
+	return s.checkDependentResumes(dependent, restarted, honestPeer)
+}
+
+// checkDependentResumes ends all losses of messages, and returns an error unless dependent then answers a write.
+func (s *scenario) checkDependentResumes(dependent *ledger.Collection, restarted, honestPeer *sim.Node) error {
+	s.isDropped = nil
+	write := s.submitAdd(1, dependent, s.Parameters.ShardCount-1)
+	s.runFor(time.Minute)
+	if write.Receipt == nil {
+		return fmt.Errorf("the dependent has no receipt after 1 minute; its heights are %d at the restarted executor and %d at the honest peer",
+			s.getStatus(restarted.ID, dependent).Height, s.getStatus(honestPeer.ID, dependent).Height)
+	}
+	return nil
+}
+
+func TestFaultyPeerMakesTransferSkipNoNeededVersion(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkReadAfterTransferFromFaultyPeer(t, 1, false))
+	require.NoError(t, checkReadAfterTransferFromFaultyPeer(t, 1, true))
+	require.NoError(t, checkReadAfterTransferFromFaultyPeer(t, 2, true))
+}
+
+// One peer refuses the installed base, as an emptied one does, and the other one loses the requests for it. Both supply the
+// later base, which the dependent has not passed.
+func TestRefusalOfOnePeerMakesTransferSkipNoNeededVersion(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, sim.NewTopology(1, 0, 1, 0, "a+b+c", "a+b"))
+	all, dependent := s.FindCollection("a+b+c"), s.FindCollection("a+b")
+	restarted, honestPeer, refusingPeer := s.GetNode(firstCluster.Executor(0)), s.GetNode(firstCluster.Executor(1)), s.makeFaulty(firstCluster.Executor(2))
+	s.startNodes()
+	s.retainVersionsOf(all)
+	restarted.Crash(sim.KillProcess)
+	s.requireNoError(s.RunUntil(5*time.Minute, "a base", func() bool { return s.getErasedPosition(all) > 0 }))
+	s.commitBlocks(all, 1)
+	var installedHeight uint64
+	losesRequests := true
+	s.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
+		if request := message.GetExecutor().GetPartRequest(); request != nil && message.Collection == uint64(all.ID) {
+			installedHeight = cmp.Or(installedHeight, request.Height)
+			return losesRequests && to == honestPeer.ID && request.Height == installedHeight
+		}
+		return to.Role() == ledger.RoleExecutor && to.Cluster() == firstCluster && message.Collection == uint64(dependent.ID) && hasDelivery(message)
+	}
+	s.requireApplied(s.submitCopy(2, dependent, all))
+	s.rewriteForRetentions(all)
+	refusingPeer.setVariant(byzantine.Variant{Install: func(n *byzantine.Node) {
+		n.OnSend = func(_ ledger.NodeID, message *wire.Message) bool {
+			if part := message.GetExecutor().GetStatePart(); part != nil && part.Height == installedHeight {
+				part.Data, part.Unavailable = nil, true
+			}
+			return message.Collection != uint64(dependent.ID)
+		}
+	}})
+	restarted.Restart()
+	height := s.getTip(all).Height
+	s.runFor(10 * time.Minute)
+	losesRequests = false
+	s.requireNoError(s.RunUntil(2*time.Minute, "the transfer", func() bool { return s.getStatus(restarted.ID, all).Height >= height }))
+	require.NoError(t, s.checkDependentResumes(dependent, restarted, honestPeer))
+}
