@@ -41,7 +41,7 @@ func checkReadAfterTransferFromFaultyPeer(t *testing.T, shardCount int, reportsP
 			if page := message.GetExecutor().GetRecordPage(); reportsPruned && page != nil && page.Request.LowestHeight <= storedHeight+1 {
 				page.Pruned, page.Fragments, page.Truncated = true, nil, false
 			}
-			return message.Collection != uint64(dependent.ID)
+			return message.Collection != uint64(dependent.ID) || message.GetExecutor().GetRecordPage() != nil
 		}
 	}})
 	restarted.Restart()
@@ -49,6 +49,7 @@ func checkReadAfterTransferFromFaultyPeer(t *testing.T, shardCount int, reportsP
 	isTransferred := func() bool { return s.getStatus(restarted.ID, all).Height >= height }
 	if reportsPruned {
 		s.runFor(time.Minute)
+		s.requireTrue(!isTransferred(), "%s has fetched a base that shard %d of the dependent has not passed", restarted.ID, laggingCluster.Shard)
 	} else {
 		s.runUntil("the transfer", isTransferred)
 	}
@@ -104,7 +105,7 @@ func TestRefusalOfOnePeerMakesTransferSkipNoNeededVersion(t *testing.T) {
 			if part := message.GetExecutor().GetStatePart(); part != nil && part.Height == installedHeight {
 				part.Data, part.Unavailable = nil, true
 			}
-			return message.Collection != uint64(dependent.ID)
+			return message.Collection != uint64(dependent.ID) || message.GetExecutor().GetRecordPage() != nil
 		}
 	}})
 	restarted.Restart()
