@@ -27,16 +27,16 @@ func (t *tracer) followMaterials() error {
 func (t *tracer) prefetchEntries(intervals []interval) error {
 	var identifiers []string
 	for _, each := range intervals {
-		if _, isKnown := t.cache[each.identifier]; !isKnown {
+		if _, isKnown := t.allEntries[each.identifier]; !isKnown {
 			identifiers = append(identifiers, each.identifier)
 		}
 	}
 	identifiers = slices.Compact(slices.Sorted(slices.Values(identifiers)))
-	identifiers = identifiers[:min(len(identifiers), max(maxTraceIdentifiers-len(t.cache), 0))]
+	identifiers = identifiers[:min(len(identifiers), maxTraceIdentifiers-t.lookupCount)]
 	if len(identifiers) == 0 || t.roundCount >= maxLookupRounds {
 		return nil
 	}
-	t.roundCount++
+	t.roundCount, t.lookupCount = t.roundCount+1, t.lookupCount+len(identifiers)
 	results := make([][]Entry, len(identifiers))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentLookups)
@@ -50,7 +50,7 @@ func (t *tracer) prefetchEntries(intervals []interval) error {
 		return err
 	}
 	for index, identifier := range identifiers {
-		t.storeEntries(identifier, results[index])
+		t.allEntries[identifier] = results[index]
 	}
 	return nil
 }

@@ -48,29 +48,20 @@ type TraceEvent struct {
 // With [ErrIncompleteTrace], Trace also returns the events that it has found.
 func (v *View) Trace(ctx context.Context, pack string) ([]TraceEvent, error) {
 	canonical, _ := epcis.CanonicalizeIdentifier(pack)
-	t := newTracer(canonical, func(identifier string) ([]Entry, error) { return v.Find(ctx, identifier) })
-	if err := t.followPack(); err != nil {
+	packEntries, err := v.Find(ctx, canonical)
+	if err != nil {
 		return nil, err
 	}
-	lots, hasMakerRecord, err := v.findRecordedLots(ctx, canonical, t.allEntries[canonical])
+	lots, hasMakerRecord, err := v.findRecordedLots(ctx, canonical, packEntries)
 	if err != nil {
 		return nil, err
 	}
 	if !hasMakerRecord {
-		lots = append(lots, listMakerLots(t.allEntries[canonical], canonical)...)
+		lots = append(lots, listMakerLots(packEntries, canonical)...)
 	}
-	// The lot in the argument must not make an unknown serial number look known.
-	if len(t.history) > 0 {
-		lots = append(lots, buildLotIDs(canonical, epcis.ListLinkLots(pack))...)
-	}
-	t.roundCount = 0
-	for _, lot := range lots {
-		t.packLots[lot] = true
-		if err := t.followInterval(interval{identifier: lot, end: endOfTime, isLot: true}); err != nil {
-			return nil, err
-		}
-	}
-	if err := t.followMaterials(); err != nil {
+	t := newTracer(canonical, func(identifier string) ([]Entry, error) { return v.Find(ctx, identifier) })
+	t.allEntries[canonical] = packEntries
+	if err := t.followMakerFirst(lots, buildLotIDs(canonical, epcis.ListLinkLots(pack))); err != nil {
 		return nil, err
 	}
 	if err := v.applyLotStatuses(ctx, t); err != nil {
@@ -95,6 +86,8 @@ type interval struct {
 type tracer struct {
 	pack string
 	find func(identifier string) ([]Entry, error)
+	// isMakerOnly ignores the events of other companies.
+	isMakerOnly bool
 
 	// These are indexed by identifier. cache holds the results of findValidEntries, and allEntries those of find.
 	cache, allEntries map[string][]Entry
@@ -107,8 +100,8 @@ type tracer struct {
 	// materials wait for followMaterials, so that they use only what the pack leaves of maxTraceIdentifiers.
 	materials    []interval
 	isIncomplete bool
-	// roundCount counts towards maxLookupRounds.
-	roundCount int
+	// These count towards maxLookupRounds and maxTraceIdentifiers. An identifier that allEntries already has is free.
+	roundCount, lookupCount int
 
 	// These are indexed by event ID. recallClaims excludes the recalls of raw materials.
 	history      map[string]TraceEvent
@@ -122,6 +115,36 @@ func newTracer(pack string, find func(identifier string) ([]Entry, error)) *trac
 		visited: map[interval]bool{}, visitedTransformations: map[string]bool{},
 		history: map[string]TraceEvent{}, recallClaims: map[string]bool{},
 	}
+}
+
+// followMakerFirst looks up what the maker's events name, with limits of its own, and then follows all events.
+// No partner's statement can thus displace a recall that the maker's events lead to.
+func (t *tracer) followMakerFirst(lots, linkLots []string) error {
+	makerTracer := newTracer(t.pack, t.find)
+	makerTracer.allEntries, makerTracer.isMakerOnly = t.allEntries, true
+	if err := makerTracer.followAll(lots, linkLots); err != nil {
+		return err
+	}
+	return t.followAll(lots, linkLots)
+}
+
+// followAll follows the pack, its confirmed lots and its raw materials. linkLots are those of the trace's argument.
+func (t *tracer) followAll(lots, linkLots []string) error {
+	if err := t.followPack(); err != nil {
+		return err
+	}
+	// The lot in the argument must not make an unknown serial number look known.
+	if len(t.history) > 0 {
+		lots = slices.Concat(lots, linkLots)
+	}
+	t.roundCount = 0
+	for _, lot := range lots {
+		t.packLots[lot] = true
+		if err := t.followInterval(interval{identifier: lot, end: endOfTime, isLot: true}); err != nil {
+			return err
+		}
+	}
+	return t.followMaterials()
 }
 
 func (t *tracer) followPack() error {
@@ -299,11 +322,12 @@ func (t *tracer) findValidEntries(identifier string) ([]Entry, error) {
 		return entries, nil
 	}
 	err := t.prefetchEntries([]interval{{identifier: identifier}})
-	entries, exists := t.cache[identifier]
-	t.isIncomplete = t.isIncomplete || !exists
-	return entries, err
-}
-
-func (t *tracer) storeEntries(identifier string, entries []Entry) {
-	t.allEntries[identifier], t.cache[identifier] = entries, mergeCopies(removeRetractedEntries(slices.Clone(entries)))
+	entries, exists := t.allEntries[identifier]
+	if !exists {
+		t.isIncomplete = true
+		return nil, err
+	}
+	entries = slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool { return t.isMakerOnly && entry.Company != makerCompany })
+	t.cache[identifier] = mergeCopies(removeRetractedEntries(entries))
+	return t.cache[identifier], nil
 }
