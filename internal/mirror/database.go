@@ -58,6 +58,11 @@ func listPostgreSQLDefinitions() []string {
 // selectFromEachTable fails unless schema has been applied. The tables of v0.3.0 lack cordon_event_keys.
 const selectFromEachTable = "SELECT 1 FROM cordon_progress, cordon_records, cordon_history, cordon_transactions, cordon_events, cordon_event_keys LIMIT 0"
 
+// limitIdleTransaction makes PostgreSQL release the locks of a mirror whose machine has lost power, which would otherwise block
+// its successor until a TCP keepalive, after two hours. A transaction waits for nothing but the database. Connection poolers
+// refuse this as a parameter of the session.
+const limitIdleTransaction = "SET LOCAL idle_in_transaction_session_timeout = '30s'"
+
 // maxStatementRows keeps a statement far below either system's limit of parameters.
 const maxStatementRows = 256
 
@@ -162,6 +167,11 @@ func (d *Database) runTransaction(ctx context.Context, run func(*sql.Tx) error) 
 		return err
 	}
 	defer func() { _ = transaction.Rollback() }() // It fails after Commit.
+	if d.eraser == nil {
+		if _, err := transaction.ExecContext(ctx, limitIdleTransaction); err != nil {
+			return err
+		}
+	}
 	if err := run(transaction); err != nil {
 		return err
 	}

@@ -105,4 +105,16 @@ func TestMirrorInUnusualEnvironments(t *testing.T) {
 		s.ResumeNodes(s.Nodes...)
 		mirror.WaitForSuccess()
 	})
+	// PostgreSQL does not notice that the machine of a mirror has lost power, and would keep that session's locks.
+	t.Run("idle transactions expire", func(t *testing.T) {
+		location, database := startDatabase(t, "pgx")
+		s.startMirror(t, location, "--until", position).WaitForSuccess()
+		require.Value(database.Exec("ALTER TABLE cordon_records ADD idle_timeout TEXT DEFAULT current_setting('idle_in_transaction_session_timeout')"))
+		s.startMirror(t, location, "--until", s.submitOperations(t, s.ledger, client.Put("later", []byte("1")))).WaitForSuccess()
+		var idleTimeout string
+		require.NoError(t, database.QueryRow("SELECT idle_timeout FROM cordon_records WHERE key = 'later'").Scan(&idleTimeout))
+		if idleTimeout != "30s" {
+			t.Errorf("the mirror wrote with idle_in_transaction_session_timeout %s, expected 30s", idleTimeout)
+		}
+	})
 }
