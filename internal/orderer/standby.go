@@ -22,6 +22,8 @@ const (
 	// A voter does not end a response within both of these limits while it has a further block.
 	maxLastResponseBlocks = 32
 	maxLastResponseBytes  = ledger.MaxBlockBytes / 2
+	// After a synchronization that has taken maxSequentialSyncTime, a standby asks all orderers of that partner at once.
+	maxSequentialSyncTime = vector.FreshnessBound / 4
 )
 
 // standby fetches a follower's blocks from the other members while its company's seat is disconnected, and a read
@@ -30,7 +32,9 @@ const (
 type standby struct {
 	log      *collectionLog
 	transfer *fetch.Transfer
-	endedAt  time.Time
+	// parallelTransfers has one for each orderer of a distant partner.
+	parallelTransfers []*fetch.Transfer
+	endedAt           time.Time
 	// unfinalized is a notarized chain from the committed block. It may be abandoned, so only its source can extend it.
 	unfinalized []*consensus.Block
 	source      ledger.NodeID
@@ -60,7 +64,8 @@ func (s *standby) isWitness(id ledger.NodeID) bool {
 }
 
 // addWitness takes an orderer that has no further block. Up to f of a cluster may be faulty or outdated.
-func (s *standby) addWitness(id ledger.NodeID) {
+// It returns the time between the first and the last answer of a synchronization that is now complete, or zero.
+func (s *standby) addWitness(id ledger.NodeID) (syncTime time.Duration) {
 	witnesses, now := s.witnesses[id.Cluster()], s.log.env.Now()
 	if witnesses.orderers == 0 {
 		witnesses.firstAt = now
@@ -70,12 +75,13 @@ func (s *standby) addWitness(id ledger.NodeID) {
 			s.witnesses = map[ledger.ClusterID]standbyWitnesses{}
 		}
 		s.witnesses[id.Cluster()] = witnesses
-		return
+		return 0
 	}
 	if timing.GetRemaining(vector.FreshnessBound, s.syncedAt, now) == 0 {
 		s.minFreshHeight = s.log.history.committed.Height
 	}
 	s.syncedAt, s.witnesses = witnesses.firstAt, nil
+	return now.Sub(witnesses.firstAt)
 }
 
 func (s *standby) isNeeded() bool {
@@ -93,21 +99,52 @@ func (s *standby) fetchBlocks() {
 	// The seat may have sent its last blocks to only some orderers of this cluster.
 	s.attestCommitted()
 	committee := l.committee
-	partners := slices.DeleteFunc(slices.Clone(committee.Voters), func(id ledger.NodeID) bool { return id.Cluster().Company == l.self.Cluster().Company })
-	s.transfer = l.fetcher.StartTransfer(fetch.Request{
+	partners := slices.DeleteFunc(slices.Clone(l.committee.Voters), func(id ledger.NodeID) bool { return id.Cluster().Company == l.self.Cluster().Company })
+	request := s.buildRequest()
+	request.ListSources = func() []ledger.NodeID { return slices.DeleteFunc(slices.Clone(partners), s.isWitness) }
+	request.HandleResponse = func(source ledger.NodeID, response *wire.Message) error {
+		return s.handleResponse(committee, source, response)
+	}
+	request.HandleFailure = s.endTransfer
+	s.transfer = l.fetcher.StartTransfer(request)
+}
+
+// fetchInParallel makes the answers of f+1 orderers of cluster arrive together. A read is fresh only as of the first of them.
+func (s *standby) fetchInParallel(cluster ledger.ClusterID) {
+	for _, transfer := range s.parallelTransfers {
+		transfer.Cancel()
+	}
+	committee, orderers := s.log.committee, s.log.directory.ListOrderers(cluster)
+	transfers := make([]*fetch.Transfer, len(orderers))
+	for index := range orderers {
+		request := s.buildRequest()
+		request.ListSources = func() []ledger.NodeID { return orderers[index : index+1] }
+		request.HandleResponse = func(source ledger.NodeID, response *wire.Message) (err error) {
+			if transfers[index].Cancel(); s.isNeeded() && committee == s.log.committee {
+				_, _, err = s.addResponse(source, response)
+			}
+			return err
+		}
+		request.HandleFailure = func() { transfers[index].Cancel() }
+		transfers[index] = s.log.fetcher.StartTransfer(request)
+	}
+	s.parallelTransfers = transfers
+}
+
+// buildRequest returns the request for the next blocks of the current epoch, without its sources and handlers.
+func (s *standby) buildRequest() fetch.Request {
+	l, epoch := s.log, s.log.committee.Epoch
+	return fetch.Request{
 		Collection: l.collection.ID, Priority: fetch.PriorityCatchUp, MaxBytes: ledger.MaxMessageBytes,
-		ListSources: func() []ledger.NodeID { return slices.DeleteFunc(slices.Clone(partners), s.isWitness) },
 		BuildQuery: func(source ledger.NodeID) *wire.Message {
 			request := &wire.BlockRequest{FirstHeight: l.history.committed.Height + 1}
 			if source == s.source {
 				request.FirstHeight = s.getLastHeader().Height + 1
 			}
-			return &wire.Message{Epoch: committee.Epoch, Body: &wire.Message_BlockRequest{BlockRequest: request}}
+			return &wire.Message{Epoch: epoch, Body: &wire.Message_BlockRequest{BlockRequest: request}}
 		},
-		HandleResponse:     s.handleResponse,
 		IsPreviousResponse: func(message *wire.Message) bool { return message.GetBlocks() != nil },
-		HandleFailure:      s.endTransfer,
-	})
+	}
 }
 
 func (s *standby) endTransfer() {
@@ -124,26 +161,35 @@ func (s *standby) getLastHeader() *ledger.Header {
 	return s.unfinalized[len(s.unfinalized)-1].Header
 }
 
-func (s *standby) handleResponse(source ledger.NodeID, response *wire.Message) error {
-	if !s.isNeeded() {
-		s.endTransfer()
-		return nil
-	}
+// addResponse takes the response to a request of the current epoch. syncTime is the result of addWitness, if source is a witness.
+func (s *standby) addResponse(source ledger.NodeID, response *wire.Message) (hasAdded bool, syncTime time.Duration, err error) {
 	if source != s.source {
 		s.source, s.unfinalized = source, nil
 	}
-	firstHeight := s.getLastHeader().Height + 1
-	byteCount, err := s.addBlocks(response.GetBlocks().GetBlocks())
+	lastHeight := s.getLastHeader().Height
+	isLatest, err := s.addBlocks(response.GetBlocks().GetBlocks())
 	s.attestCommitted()
+	if isLatest {
+		syncTime = s.addWitness(source)
+	}
+	return s.getLastHeader().Height > lastHeight, syncTime, err
+}
+
+// handleResponse takes a response to the request of committee's epoch.
+func (s *standby) handleResponse(committee *consensus.Committee, source ledger.NodeID, response *wire.Message) error {
+	if !s.isNeeded() || committee != s.log.committee {
+		s.endTransfer()
+		return nil
+	}
+	hasAdded, syncTime, err := s.addResponse(source, response)
 	if err != nil {
 		return err
 	}
-	addedCount := int(s.getLastHeader().Height + 1 - firstHeight)
-	if addedCount == len(response.GetBlocks().GetBlocks()) && addedCount <= maxLastResponseBlocks && byteCount <= maxLastResponseBytes {
-		s.addWitness(source)
+	if syncTime >= maxSequentialSyncTime {
+		s.fetchInParallel(source.Cluster())
 	}
 	defer s.preferNextWitness(source.Cluster())
-	if addedCount == 0 {
+	if !hasAdded {
 		return fetch.ErrUnavailable
 	}
 	s.transfer.Cancel()
@@ -158,35 +204,47 @@ func (s *standby) preferNextWitness(cluster ledger.ClusterID) {
 	}
 }
 
-// addBlocks commits the blocks through the last finalized one. It leaves the end of an epoch to the seat.
-// It returns the size of all sections of the added blocks.
-func (s *standby) addBlocks(blocks []*wire.Block) (byteCount uint64, err error) {
-	l := s.log
+// addBlocks commits the blocks through the last finalized one. It leaves the end of an epoch to the seat, unless that replaces
+// a partner's seat and has its own finalization. isLatest means that the sender had no further block.
+func (s *standby) addBlocks(blocks []*wire.Block) (isLatest bool, err error) {
+	l, byteCount := s.log, uint64(0)
 	for _, encoded := range blocks[:min(len(blocks), maxUnfinalizedCount)] {
 		header, err := l.directory.ParseHeader(l.collection, encoded.GetHeader())
 		if err != nil {
-			return 0, err
+			return false, err
 		}
-		if ledger.Hash(header.ParentHash) != s.getLastHeader().Hash || header.EndsEpoch() || len(s.unfinalized) == maxUnfinalizedCount {
-			return byteCount, nil
+		if byteCount += header.CountBytes(); header.Height <= l.history.committed.Height {
+			continue // Another response has overtaken this one.
+		}
+		if ledger.Hash(header.ParentHash) != s.getLastHeader().Hash || header.EndsEpoch() && !s.replacesPartnerSeat(header) || len(s.unfinalized) == maxUnfinalizedCount {
+			return false, nil
 		}
 		isFinalized, err := l.committee.VerifyBlockCertificate(l.directory, header, encoded.Certificate)
 		if err != nil {
-			return 0, fmt.Errorf("certificate of block %d: %w", header.Height, err)
+			return false, fmt.Errorf("certificate of block %d: %w", header.Height, err)
+		}
+		if header.EndsEpoch() && !isFinalized {
+			return false, nil
 		}
 		batches, err := s.parseSections(header, encoded.Batches)
 		if err != nil {
-			return 0, err
+			return false, err
 		}
-		byteCount += header.CountBytes()
 		if s.unfinalized = append(s.unfinalized, &consensus.Block{Header: header, Batches: batches}); isFinalized {
 			for _, block := range s.unfinalized {
 				l.commitFollowedBlock(block)
 			}
 			s.unfinalized = nil
 		}
+		if header.EndsEpoch() {
+			return false, nil
+		}
 	}
-	return byteCount, nil
+	return len(blocks) <= maxLastResponseBlocks && byteCount <= maxLastResponseBytes, nil
+}
+
+func (s *standby) replacesPartnerSeat(header *ledger.Header) bool {
+	return header.Change.Seat != nil && ledger.CompanyID(header.Change.Seat.Company) != s.log.self.Cluster().Company
 }
 
 // parseSections returns the batches of this shard's section and of the cross section, if encoded has exactly those.

@@ -63,3 +63,52 @@ func TestStandbyReadsBesidePausedOrdererOfEachPartner(t *testing.T) {
 		}
 	})
 }
+
+// startStandby returns a's private collection and its dependency after the crash of a's seat of the dependency.
+func (s *scenario) startStandby() (private, shared *ledger.Collection) {
+	private, shared = s.FindCollection("a"), s.FindCollection("a+b+c+d")
+	s.requireTrue(private.Committee[0] != shared.Committee[0], "one cluster has both seats")
+	s.startNodes()
+	s.awaitReceipt(s.submitAdd(2, shared, private.Committee[0].Shard))
+	for _, id := range s.Parameters.ListOrderers(shared.Committee[0]) {
+		s.GetNode(id).Crash(sim.KillProcess)
+	}
+	return private, shared
+}
+
+func TestStandbyFollowsAPartnersChangeOfSeat(t *testing.T) {
+	runSeed(t, 0, sim.NewTopology(2, 1, 0, 0, "a+b+c+d", "a"), func(s *scenario) {
+		private, shared := s.startStandby()
+		shard := private.Committee[0].Shard
+		s.requireTrue(s.GetOperator(2).MoveSeat(shared, 1-shared.Committee[1].Shard), "b's seat has not moved")
+		s.runUntil("the next epoch", func() bool { return len(s.getCommittedTip(shared).SeatVersions) > 0 })
+		s.runUntil("the updates", s.GetOperator(2).IsIdle)
+		write := s.submitAdd(3, shared, shard)
+		s.awaitReceipt(write)
+		s.runFor(2 * time.Second)
+		s.requireReadSeesWrite(s.submitShardRead(1, private, shared, shard), write)
+	})
+}
+
+// The answers of f+1 orderers of a partner take longer than a read stays fresh, unless they overlap.
+func TestStandbyReadsFromDistantPartners(t *testing.T) {
+	runSeed(t, 0, sim.NewTopology(2, 2, 0, 0, "a+b+c+d", "a"), func(s *scenario) {
+		private, shared := s.startStandby()
+		reader, delayed := private.Committee[0], simnet.Conditions{MinDelay: 200 * time.Millisecond, MaxDelay: 200 * time.Millisecond}
+		for _, partner := range shared.Committee[1:] {
+			for _, from := range s.Parameters.ListOrderers(partner) {
+				for _, to := range s.Parameters.ListOrderers(reader) {
+					s.Network.SetConditions(s.GetNode(from).Host, s.GetNode(to).Host, delayed)
+					s.Network.SetConditions(s.GetNode(to).Host, s.GetNode(from).Host, delayed)
+				}
+			}
+		}
+		// The first answers overlap by chance, since the fetcher has yet to measure the round trip.
+		for range 4 {
+			write := s.submitAdd(3, shared, reader.Shard)
+			s.awaitReceipt(write)
+			s.runFor(2 * time.Second)
+			s.requireReadSeesWrite(s.submitShardRead(1, private, shared, reader.Shard), write)
+		}
+	})
+}
