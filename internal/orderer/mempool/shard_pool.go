@@ -192,10 +192,13 @@ func (p *shardPool) sendVotes() {
 		if !held.isVoteDue || !held.isReady() {
 			continue
 		}
+		// The votes of v0.3.0 lack the flag, and a certificate needs equal summaries.
+		summary := held.BatchSummary
+		summary.AllowsStaleReads = summary.AllowsStaleReads && p.log.GetDelivered().GetRules().DefersIsolatedReads
 		if held.isOverdue || p.env.IsLinkDown(leader) {
-			toAll, held.votedTo = append(toAll, held.EncodeSummary()), 0
+			toAll, held.votedTo = append(toAll, summary.EncodeSummary()), 0
 		} else {
-			toLeader, held.votedTo = append(toLeader, held.EncodeSummary()), leader
+			toLeader, held.votedTo = append(toLeader, summary.EncodeSummary()), leader
 		}
 		held.isVoteDue, held.isOverdue, held.votedAt = false, false, now
 	}
