@@ -72,10 +72,15 @@ func (a *Addition) isApplicable(parent *Header) bool {
 }
 
 // IsWithdrawn reports whether change, which may be nil, adds a member whose removal the directory's company has approved since,
-// or sets a version retention that this company has replaced with a later revision.
+// or sets a version retention or this company's seat, and this company has replaced it with a later revision.
 func (c *Collection) IsWithdrawn(change *Change) bool {
 	if retention := change.GetVersionRetention(); retention != nil {
 		return retention.Revision < c.FindApprovedRetention().GetRevision()
+	}
+	if change != nil && change.Seat != nil {
+		return slices.ContainsFunc(c.Approvals, func(later *Approval) bool {
+			return later.Seat.GetCompany() == change.Seat.Company && later.Seat.GetRevision() > change.Seat.Revision
+		})
 	}
 	addition := change.GetAddition()
 	return addition != nil && slices.ContainsFunc(c.ListMembershipChanges(), func(removal *MembershipChange) bool {

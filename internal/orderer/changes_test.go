@@ -174,3 +174,33 @@ func TestChangeCommitsAlthoughBlockTakesLongerThanChangeTimeout(t *testing.T) {
 		t.Errorf("the status is %+v, expected key epoch 1", c.subject.getStatus())
 	}
 }
+
+func buildSeatChange(revision uint32) *wire.Change {
+	seat := ledger.BuildSeat(getConsortium().GetMember(1).Manifest, 0)
+	seat.Revision = revision
+	return &wire.Change{Collection: getCollectionID(privateName), Seat: seat}
+}
+
+func TestVoterAcceptsNoSeatThatItsCompanyHasSuperseded(t *testing.T) {
+	c := startCluster(t)
+	c.updateOrderer(c.subject.self.Index(), buildDirectory(buildSeatChange(1), buildSeatChange(2)))
+	c.checkVerdict(c.buildChangeBlock(privateName, nil, buildSeatChange(1)), consensus.ErrDeferred.Error())
+	c.checkVerdict(c.buildChangeBlock(privateName, nil, buildSeatChange(2)), "")
+	c.checkVerdict(c.buildChangeBlock(privateName, nil, buildSeatChange(3)), "")
+}
+
+// The partner approves none of the retentions, which sort before the seat.
+func TestUnmatchedRetentionsDoNotDisplaceSeatFromOffer(t *testing.T) {
+	seat := buildSeatChange(1)
+	seat.Collection = getCollectionID(sharedName)
+	changes := []*wire.Change{seat}
+	for revision := range uint32(2 * maxOfferedApprovals) {
+		changes = append(changes, ledger.NewRetentionChange(ledger.CollectionID(seat.Collection), &wire.VersionRetention{Revision: revision + 1, Seconds: 3600}))
+	}
+	c := startCluster(t)
+	c.updateOrderer(c.subject.self.Index(), buildDirectory(changes...))
+	offered := c.subject.findLog(sharedName).offer.buildMessage(c.subject.self, wire.CurrentVersion).GetApprovals().GetApprovals()
+	if len(offered) != 2 || !slices.Equal(offered[1].Change, wire.Encode(seat)) {
+		t.Errorf("the offer has %d approvals, expected the last retention and the seat", len(offered))
+	}
+}
