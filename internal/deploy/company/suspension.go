@@ -1,12 +1,10 @@
 package company
 
 import (
-	"path/filepath"
 	"slices"
 
 	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/deploy/restoreplan"
-	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -50,14 +48,6 @@ func (d *Directory) ResumeClients() error {
 func (d *Directory) renewIdentity() error {
 	if isOriginal, err := daemon.IsOriginalDirectory(d.path); err != nil || !isOriginal {
 		return err
-	}
-	return daemon.WriteIdentityFile(d.path)
-}
-
-// addMissingIdentity makes a directory of v0.3.0 count as the original from its first update on.
-func (d *Directory) addMissingIdentity() error {
-	if !durable.IsAbsent(filepath.Join(d.path, daemon.IdentityFileName)) {
-		return nil
 	}
 	return daemon.WriteIdentityFile(d.path)
 }

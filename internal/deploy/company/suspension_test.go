@@ -106,3 +106,18 @@ func TestRestoreFromBackupWrittenOverDirectorySuspendsClients(t *testing.T) {
 	c.restoreOrderer("copy", lost)
 	c.requireSuspension("copy", true)
 }
+
+// Nothing tells a directory of v0.3.0 from a backup of it that lacks a revocation.
+func TestDirectoryWithoutIdentityCountsAsCopyUntilConfirmed(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	lost := c.readConfig("a-s0-orderer0")
+	c.requireNoError(os.Remove(filepath.Join(c.root, "a", daemon.IdentityFileName)))
+	c.requireNoError(c.writeUpdates("upgrade"))
+	c.restoreOrderer("unconfirmed", lost)
+	c.requireSuspension("unconfirmed", true)
+
+	c.runSteps("a", (*Directory).ResumeClients)
+	c.restoreOrderer("confirmed", lost)
+	c.requireSuspension("confirmed", false)
+}

@@ -43,11 +43,6 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 	if err := cmp.Or(d.checkCurrent(), d.requireShareSwitch(options.replaced)); err != nil {
 		return 0, err
 	}
-	if options.extendUpdate == nil {
-		if err := d.addMissingIdentity(); err != nil {
-			return 0, err
-		}
-	}
 	d.state.ShareSwitch = nil
 	// RotateKeys changes the format too, so UpgradeCollections may not have run.
 	if member, err := d.join(); err == nil && d.hasUnissuedCollections() {

@@ -11,6 +11,6 @@ An update from a directory that knows nothing of the suspension does not lift it
 
 **Rejected.** Suspending after every restore would stop applications although the directory has each revocation.
 
-**Cost.** A directory that was reverted in place, as by a file system snapshot, is not detected. One of v0.3.0 counts as a copy until its first update. The reproducer was ported, to take the new step.
+**Cost.** A directory that was reverted in place, as by a file system snapshot, is not detected. One of v0.3.0 counts as a copy until [the operator confirms it](copy-of-earlier-directory-counts-as-original.md). The reproducer was ported, to take the new step.
 
 **Tests.** `TestRestoreFromCopiedDirectorySuspendsEarlierClients`, `TestSuspensionRejectsEarlierCertificatesUntilItIsLifted`.
