@@ -3,7 +3,6 @@ package budget
 import (
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -80,8 +79,8 @@ func (w *WorkThrottle) updateRequest(voters []ledger.NodeID) (isSent bool) {
 	var own step
 	if w.backlog.isCompeting(now) {
 		growthSteps := int(w.backlog.growth / escalationLag)
-		// The backlogged collections share the executors.
-		own = step(min(1+bits.Len(uint(b.countCompetingBacklogs(now)-1))+growthSteps, int(maxSlowdownStep)))
+		// Other members see the step, so it uses no figure of another collection. Those that share the executors make the lag grow.
+		own = step(min(1+growthSteps, int(maxSlowdownStep)))
 		own = min(max(own, w.backlog.selectWindowStep(now)), w.getMaxStep())
 	}
 	if !w.toVoters.isOutdated(own, now) {
@@ -122,15 +121,6 @@ func (w *WorkThrottle) HandleLinkUp(peer ledger.NodeID) {
 	if slices.Contains(w.voters, peer) && w.toVoters.isUnexpired(w.budget.env.Now()) {
 		w.sendRequest(peer)
 	}
-}
-
-func (b *Budget) countCompetingBacklogs(now time.Time) (count int) {
-	for _, share := range b.shares {
-		if share.Work.backlog.isCompeting(now) {
-			count++
-		}
-	}
-	return count
 }
 
 // NoteProposal takes the work of a proposed block and of its bytes, and returns how long after its arrival this voter may vote for it.

@@ -42,16 +42,51 @@ func TestBacklogCountsOnlyWorkFromAMissingRelease(t *testing.T) {
 	requireStep(0)
 }
 
-func TestBackloggedCollectionsShareTheExecutors(t *testing.T) {
+// A member of one collection must not learn how many others are backlogged.
+func TestSlowdownDependsOnlyOnItsOwnBacklog(t *testing.T) {
 	b, _ := newTestBudget()
-	for index, expected := range []step{1, 2, 3, 3, 4} {
+	for index := range 5 {
 		w := &b.NewShare(ledger.CollectionID(1 + index)).Work
 		w.AddBlock(1, time.Second, true, nil)
 		w.NoteAnswered(1, nil)
 		w.AddBlock(2, 0, true, nil)
-		if w.AddBlock(3, maxWindowWork, true, nil); w.toVoters.step != expected {
-			t.Errorf("the step with %d backlogged collections is %d, expected %d", index+1, w.toVoters.step, expected)
+		if w.AddBlock(3, maxWindowWork, true, nil); w.toVoters.step != 1 {
+			t.Errorf("the step with %d backlogged collections is %d, expected 1", index+1, w.toVoters.step)
 		}
+	}
+}
+
+// Eight collections order blocks that declare almost no work, as fast as their slowdowns allow. One core executes them in turn.
+func TestBackloggedCollectionsShareTheExecutors(t *testing.T) {
+	const collectionCount, executionTime, minBlockInterval, maxLag = 8, 10 * time.Millisecond, 40 * time.Millisecond, 15 * time.Second
+	type collection struct {
+		*WorkThrottle
+		deliveredAt   []time.Time
+		answeredCount int
+	}
+	b, env := newTestBudget()
+	var collections []*collection
+	for index := range collectionCount {
+		collections = append(collections, &collection{WorkThrottle: &b.NewShare(ledger.CollectionID(1 + index)).Work, deliveredAt: []time.Time{env.now}, answeredCount: 1})
+	}
+	var highestLag time.Duration
+	for turn := range int(2 * time.Minute / executionTime) {
+		env.advanceClock(executionTime)
+		for _, c := range collections {
+			if env.now.Sub(c.deliveredAt[len(c.deliveredAt)-1]) >= max(minBlockInterval, c.toVoters.step.computeVoteDelay(0, 0)) {
+				c.deliveredAt = append(c.deliveredAt, env.now)
+				c.AddBlock(uint64(len(c.deliveredAt)), time.Microsecond, true, nil)
+			}
+		}
+		if c := collections[turn%collectionCount]; c.answeredCount < len(c.deliveredAt) {
+			highestLag = max(highestLag, env.now.Sub(c.deliveredAt[c.answeredCount]))
+			c.answeredCount++
+			c.NoteAnswered(uint64(c.answeredCount), nil)
+		}
+	}
+	t.Logf("the highest lag is %v", highestLag)
+	if highestLag > maxLag {
+		t.Errorf("the highest lag is %v, expected at most %v", highestLag, maxLag)
 	}
 }
 

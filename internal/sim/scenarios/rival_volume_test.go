@@ -15,6 +15,7 @@ import (
 // partnerView is what b, which shares only a+b with the hub, observes.
 type partnerView struct {
 	requestCount, complaintCount int
+	highestStep                  uint32
 	medianLatency                time.Duration
 }
 
@@ -31,7 +32,11 @@ func observeHub(t *testing.T, rivalPeriod time.Duration, dropsRequests bool) (vi
 		s.GetNode(id).Host.SetEventCost(time.Millisecond)
 	}
 	requestCount, complaintCount := s.countMessages(func(from, to ledger.NodeID, message *wire.Message) bool {
-		return from.Cluster().Company == hub && to.Cluster().Company == partner && message.GetBlockInterval().GetStep() > 0
+		if from.Cluster().Company != hub || to.Cluster().Company != partner {
+			return false
+		}
+		view.highestStep = max(view.highestStep, message.GetBlockInterval().GetStep())
+		return message.GetBlockInterval().GetStep() > 0
 	}), s.countComplaints(pair)
 	s.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
 		return dropsRequests && to.Cluster().Company == partner && message.GetBlockInterval() != nil
@@ -56,7 +61,7 @@ func observeHub(t *testing.T, rivalPeriod time.Duration, dropsRequests bool) (vi
 		latencies = append(latencies, latency)
 	}
 	slices.Sort(latencies)
-	view = partnerView{*requestCount, *complaintCount, latencies[len(latencies)/2]}
+	view = partnerView{*requestCount, *complaintCount, view.highestStep, latencies[len(latencies)/2]}
 	t.Logf("rivalPeriod=%v dropsRequests=%v: %+v", rivalPeriod, dropsRequests, view)
 	return view
 }
@@ -82,5 +87,10 @@ func TestRequestedIntervalShowsOnlyOverloadThatLatencyShows(t *testing.T) {
 	}
 	if overloaded.requestCount == 0 || overloaded.medianLatency < 3*idle.medianLatency {
 		t.Errorf("b observes %+v under the overload, and %+v without it", overloaded, idle)
+	}
+	// The latency also separates the loads that the request's value separates.
+	if moderate := observeHub(t, 40*time.Millisecond, true); moderate.highestStep == 0 || moderate.highestStep >= overloaded.highestStep ||
+		moderate.medianLatency <= light.medianLatency || 3*moderate.medianLatency > overloaded.medianLatency {
+		t.Errorf("b observes %+v under a moderate overload, %+v under a light load and %+v under a heavy one", moderate, light, overloaded)
 	}
 }
