@@ -83,3 +83,14 @@ func TestPartnersContainersTakeFewRoundsOfLookups(t *testing.T) {
 		})
 	}
 }
+
+func TestTraceShowsRecallOfRawMaterialAfterItsUse(t *testing.T) {
+	const recall = `'action':'OBSERVE','disposition':'recalled',`
+	checkTrace(t, []Entry{
+		newEntry(t, "a", 1, "into_drum", "Aggregation", `'action':'ADD','parentID':'urn:drum','childEPCs':['urn:vial']`),
+		newEntry(t, "a", 2, "made", "Transformation", `'inputEPCList':['urn:vial'],'inputQuantityList':[{'epcClass':'urn:raw'}],'outputEPCList':['PACK']`),
+		newEntry(t, "a", 3, "delivered_later", "Object", `'action':'OBSERVE','quantityList':[{'epcClass':'urn:raw'}]`),
+		newEntry(t, "a", 4, "material_recalled", "Object", recall+`'quantityList':[{'epcClass':'urn:raw'}]`),
+		newEntry(t, "a", 5, "drum_recalled", "Object", recall+`'epcList':['urn:drum']`),
+	}, "into_drum made material_recalled")
+}

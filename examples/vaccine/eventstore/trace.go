@@ -43,7 +43,7 @@ type TraceEvent struct {
 
 // Trace returns the history of a pack, ordered by event time: the events of
 // the pack, of each container while it held the pack, of its lot, and of the raw materials
-// until they were used. An event that its author has retracted is left out, but a recall that the
+// until they were used, with their later recalls. An event that its author has retracted is left out, but a recall that the
 // contract lots has recorded is always included; if it has no stored event, its Original is empty.
 // With [ErrIncompleteTrace], Trace also returns the events that it has found.
 func (v *View) Trace(ctx context.Context, pack string) ([]TraceEvent, error) {
@@ -81,6 +81,8 @@ type interval struct {
 	isLot bool
 	// isMaterial is set for a raw material, and for its lot and containers.
 	isMaterial bool
+	// isContainer is set for a container, and for its lot.
+	isContainer bool
 }
 
 type tracer struct {
@@ -207,6 +209,14 @@ func (t *tracer) addIntervalEntries(current interval) (related []interval, err e
 	if current.isLot {
 		lotSizes = computeLotSizes(entries, identifier)
 	}
+	if current.isMaterial && !current.isContainer {
+		// A raw material is usually recalled after its use.
+		for _, entry := range selectEntries(entries, current.end, endOfTime) {
+			if isRecall(entry.Event) {
+				t.addEntry(entry, nil, true)
+			}
+		}
+	}
 	for _, entry := range selectEntries(entries, current.start, current.end) {
 		var part *epcis.Quantity
 		// Packing and unpacking a container concerns the children, and is found from them.
@@ -225,7 +235,7 @@ func (t *tracer) addIntervalEntries(current interval) (related []interval, err e
 			if identifier == t.pack {
 				t.addPossibleLot(lot)
 			}
-			related = append(related, interval{lot, current.start, current.end, true, current.isMaterial})
+			related = append(related, interval{lot, current.start, current.end, true, current.isMaterial, current.isContainer})
 		}
 		if slices.Contains(entry.Outputs, identifier) || hasClass(entry.OutputQuantities, identifier) {
 			inputs, err := t.findTransformationInputs(entry.Event)
@@ -246,7 +256,7 @@ func (t *tracer) findContainerIntervals(current interval) (containers []interval
 	periods, err := t.findContainments(current.identifier, current.start, current.end)
 	for _, period := range periods {
 		container := current
-		container.identifier = period.parent
+		container.identifier, container.isContainer = period.parent, true
 		if period.start.After(current.start) {
 			container.start = period.start
 		}
