@@ -160,7 +160,7 @@ func (c configuration) checkReplacement(earlier, later *wire.StoreReport) error 
 		if !slices.ContainsFunc(later.GetCollections(), func(reached *wire.CollectionReport) bool {
 			return reached.Collection == held.Collection && reached.Position >= held.Position
 		}) {
-			return fmt.Errorf("it has %s:%d, which this node has not reached", held.Name, held.Position)
+			return fmt.Errorf("it has %s:%d, which this node has not reached or cannot restore yet; repeat the command once it is ready", held.Name, held.Position)
 		}
 	}
 	return nil

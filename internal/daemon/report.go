@@ -32,7 +32,7 @@ func WriteReport(configPath, outputPath string) (omittedNames []string, _ error)
 		return nil, fmt.Errorf("%s exists, and is not an earlier report", outputPath)
 	}
 	err = c.useStoppedStore(func(store *pebblekv.Store) error {
-		report, err := c.buildReport(store, nil, func() error { return nil })
+		report, err := c.buildReport(store, nil, nil)
 		if err != nil {
 			return err
 		}
@@ -115,7 +115,7 @@ type runningNode struct {
 }
 
 // buildReport calls copyStore, and describes that copy of store. The copy has at least the blocks, and at most the limits,
-// that the report states. running is nil for a stopped node.
+// that the report states. running is nil for a stopped node, and copyStore for a report of the store itself.
 func (c configuration) buildReport(store kv.Store, running *runningNode, copyStore func() error) (*wire.StoreReport, error) {
 	self := ledger.NodeID(c.config.Node)
 	if running == nil {
@@ -135,11 +135,15 @@ func (c configuration) buildReport(store kv.Store, running *runningNode, copySto
 		}
 		part.Name, report.Collections = collection.Name, append(report.Collections, part)
 	}
-	if err := copyStore(); err != nil {
-		return nil, err
+	reportLimits := executor.ReportRestoreLimits
+	if copyStore != nil {
+		if err := copyStore(); err != nil {
+			return nil, err
+		}
+		reportLimits = executor.ReportBackupLimits
 	}
 	if self.Role() == ledger.RoleExecutor {
-		if err := c.addRestoreLimits(report, running); err != nil {
+		if err := c.addRestoreLimits(report, running, reportLimits); err != nil {
 			return nil, err
 		}
 	}
@@ -149,10 +153,12 @@ func (c configuration) buildReport(store kv.Store, running *runningNode, copySto
 }
 
 // addRestoreLimits follows the copy of an executor's store. It omits a collection whose reported state a transfer has since replaced.
-func (c configuration) addRestoreLimits(report *wire.StoreReport, running *runningNode) error {
+func (c configuration) addRestoreLimits(
+	report *wire.StoreReport, running *runningNode, reportLimits func(*records.Store, *ledger.Directory, *ledger.Collection, *wire.CollectionReport) error,
+) error {
 	var parts []*wire.CollectionReport
 	for _, part := range report.Collections {
-		err := executor.ReportRestoreLimits(running.records, c.directory, c.directory.FindCollection(ledger.CollectionID(part.Collection)), part)
+		err := reportLimits(running.records, c.directory, c.directory.FindCollection(ledger.CollectionID(part.Collection)), part)
 		if running.status != nil {
 			err = cmp.Or(executor.CheckStateIsStored(running.records, part.Collection, part.Position), err)
 		}

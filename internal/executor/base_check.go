@@ -25,7 +25,7 @@ func (p *pipeline) checkReadersOfBase(base *wire.Snapshot, done func(havePassed 
 			done(false)
 			return
 		}
-		p.fetchCertifiedHeader(p.inbox.checkpoint.Height, func(last *ledger.Header) { p.checkDependents(readers[1:], last, base, done) })
+		p.fetchCertifiedHeader(p.inbox.checkpoint.Height, func(last *ledger.Header) { p.checkDependents(readers[:len(readers)-1], last, base, done) })
 	}).Reset(siblingPollPeriod)
 }
 

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"fmt"
+	"slices"
 
 	"pinegate.example/cordon/internal/executor/release"
 	"pinegate.example/cordon/internal/executor/sessionkeys"
@@ -112,7 +113,7 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 		for _, id := range p.worker.collection.Supersets {
 			p.supersets[id] = e.pipelinesByID[id]
 			if superset := p.supersets[id]; superset != nil {
-				superset.pruner.readers = append(superset.pruner.readers, p)
+				superset.pruner.readers = slices.Insert(superset.pruner.readers, len(superset.pruner.readers)-1, p)
 			}
 		}
 	}

@@ -138,7 +138,7 @@ func newPipeline(env node.Env, self ledger.NodeID, w *worker, shared sharedServi
 		env, w.releases, p.filters, p.progress.sequence, p.listStoredEnds, p.quotas.bodies, sessionSource{w, p.sessions}.resolveCommitted)
 	p.pruner = pruner{
 		readers: []*pipeline{p}, siblingCheckpoints: map[int]ledger.Checkpoint{},
-		pollTimer: env.NewTimer(p.advancePruning), pauseTimer: env.NewTimer(p.advancePruning),
+		pollTimer: env.NewTimer(p.advancePruning), pauseTimer: env.NewTimer(p.advancePruning), delayTimer: env.NewTimer(p.advancePruning),
 	}
 	p.tagHistory.sightings = map[ledger.CollectionID][]tagSighting{}
 	p.erasure.pauseTimer = env.NewTimer(p.advanceCopyScan)

@@ -21,11 +21,13 @@ const (
 	siblingPollPeriod = 500 * time.Millisecond
 	// An installation waits for the retention divided by installDelayDivisor, so that a restore can still go back that far.
 	installDelayDivisor = 8
+	// It also waits that long after the dependents have passed the base, up to maxPassedDelay, since each start repeats that wait.
+	maxPassedDelay = time.Hour
 )
 
 // pruner is a pipeline's progress toward installing one base.
 type pruner struct {
-	// readers holds the pipeline itself and its dependents. waiters are the pipelines that wait for this one as a reader.
+	// readers holds the dependents, and last the pipeline itself. waiters are the pipelines that wait for this one as a reader.
 	readers, waiters []*pipeline
 	// siblingCheckpoints holds, by shard, the stable checkpoints that the company's other clusters have proved.
 	siblingCheckpoints map[int]ledger.Checkpoint
@@ -34,6 +36,10 @@ type pruner struct {
 	// pollTimer runs after a request to the siblings, and pauseTimer between two steps of the installer.
 	pollTimer, pauseTimer node.Timer
 	hasJob                bool
+	// delayTimer runs for passedDelay once the dependents have passed the base at delayedHeight. It outlasts a state transfer.
+	delayTimer    node.Timer
+	passedDelay   time.Duration
+	delayedHeight uint64
 	pruningRound
 }
 
@@ -81,6 +87,9 @@ func (p *pipeline) advancePruning() {
 	}
 	for s.readerIndex < len(s.readers) {
 		reader := s.readers[s.readerIndex]
+		if reader == p && p.awaitsPassedDelay() {
+			return
+		}
 		if !p.checkReader(reader) {
 			if !slices.Contains(reader.pruner.waiters, p) {
 				reader.pruner.waiters = append(reader.pruner.waiters, p)
@@ -99,6 +108,20 @@ func (p *pipeline) advancePruning() {
 	}
 }
 
+// awaitsPassedDelay reports whether the dependents have passed the target so recently that a backup of another store may
+// still precede that, and starts the wait if needed.
+func (p *pipeline) awaitsPassedDelay() bool {
+	s := &p.pruner
+	if len(s.readers) == 1 || s.target.Height == p.worker.getBase().GetHeight() {
+		return false
+	}
+	if s.delayedHeight != s.target.Height {
+		s.delayedHeight = s.target.Height
+		s.delayTimer.Reset(s.passedDelay)
+	}
+	return s.delayTimer.IsRunning()
+}
+
 // checkReader reports whether reader has passed the target on every shard, and otherwise starts to find out.
 func (p *pipeline) checkReader(reader *pipeline) bool {
 	s := &p.pruner
@@ -114,6 +137,7 @@ func (p *pipeline) checkReader(reader *pipeline) bool {
 		target, lastHeight, hasPassed, isDeferred, isReadByRemoved := s.target, p.progress.height, false, false, false
 		precedingHeight := min(p.tagHistory.findPrecedingHeight(reader.worker.collection.ID, height), lastHeight)
 		sighting, passedHeight := p.tagHistory.findFirstSighting(reader.worker.collection.ID, target.Base.Height), height
+		var retentionSeconds uint64
 		s.hasJob, s.checkedHeight = true, height
 		p.runRepeatableJob(func() error {
 			header, err := reader.worker.loadHeaderWithVector(height)
@@ -121,6 +145,9 @@ func (p *pipeline) checkReader(reader *pipeline) bool {
 				return err
 			}
 			last, err := p.worker.loadRecordWithoutWrites(lastHeight)
+			if err == nil {
+				retentionSeconds = last.ParsedHeader.VersionRetention.GetSeconds()
+			}
 			if w := p.worker; err == nil && reader == p {
 				isDeferred, err = export.IsBaseDeferred(w.store, w.directory, w.collection, last.ParsedHeader, target)
 			}
@@ -135,6 +162,7 @@ func (p *pipeline) checkReader(reader *pipeline) bool {
 		}, func(uint64) {
 			s.hasJob, s.hasPassed, s.isDeferred, s.isReadByRemoved = false, hasPassed, isDeferred, isReadByRemoved
 			s.passedHeight = passedHeight
+			s.passedDelay = time.Duration(min(retentionSeconds/installDelayDivisor, uint64(maxPassedDelay/time.Second))) * time.Second
 			p.advance()
 		})
 	}
@@ -356,7 +384,7 @@ func (p *pipeline) listPruningBlockers() (names []string) {
 	}
 	// Each base waits for a while. That is a problem once the next one is certified.
 	isOverdue := p.progress.schedule.GetCertified().GetHeight() > s.target.GetHeight() || p.lacksNeededHistory()
-	if s.target == nil || s.readerIndex == len(s.readers) || !isOverdue {
+	if s.target == nil || s.readerIndex == len(s.readers) || !isOverdue || s.delayTimer.IsRunning() {
 		return nil
 	}
 	reader := s.readers[s.readerIndex]

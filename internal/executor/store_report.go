@@ -2,6 +2,8 @@ package executor
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"sort"
 	"time"
 
@@ -59,6 +61,28 @@ func ReportRestoreLimits(store *records.Store, directory *ledger.Directory, coll
 	}
 }
 
+// ReportBackupLimits is ReportRestoreLimits for a backup. It returns records.ErrIncomplete if no block of report has passed
+// a dependency's fetched base, so that a store from which no restore can resume replaces no backup.
+func ReportBackupLimits(store *records.Store, directory *ledger.Directory, collection *ledger.Collection, report *wire.CollectionReport) error {
+	// The base may be fetched or released meanwhile.
+	earlierError := checkBasesAreReleased(store, collection.Supersets)
+	if err := ReportRestoreLimits(store, directory, collection, report); err != nil || report.MinResumeHeight < max(report.Height, 1) {
+		return err
+	}
+	return errors.Join(earlierError, checkBasesAreReleased(store, collection.Supersets))
+}
+
+func checkBasesAreReleased(store *records.Store, ids []ledger.CollectionID) error {
+	for _, id := range ids {
+		if history, err := store.ReadHistoryState(uint64(id)); err != nil {
+			return err
+		} else if base := history.GetGap().GetSnapshot(); base.GetBase() != nil && history.ReleasedHeight < base.Height {
+			return fmt.Errorf("the fetched base at block %d of a dependency is not released: %w", base.Height, records.ErrIncomplete)
+		}
+	}
+	return nil
+}
+
 // findMinResumeHeight returns CollectionReport.MinResumeHeight.
 // Discarding the blocks after that height or a later one does not raise the result.
 func findMinResumeHeight(store *records.Store, directory *ledger.Directory, collection *ledger.Collection) (uint64, error) {
@@ -71,11 +95,13 @@ func findMinResumeHeight(store *records.Store, directory *ledger.Directory, coll
 		if history, err := store.ReadHistoryState(uint64(id)); err != nil {
 			return 0, err
 		} else if base := history.GetGap().GetSnapshot(); base.GetBase() != nil {
-			last, err := newStoreReader(store, directory, directory.FindCollection(id)).loadLastHeader()
-			if err != nil {
+			reader := newStoreReader(store, directory, directory.FindCollection(id))
+			last, lastErr := reader.loadLastHeader()
+			scheduling, err := reader.loadHeaderOrGenesis(base.Base.Height)
+			if err = errors.Join(lastErr, err); err != nil {
 				return 0, err
 			}
-			bases[id] = dependencyBase{base, history, last}
+			bases[id] = dependencyBase{reader, base, history, scheduling, last}
 		}
 	}
 	if len(bases) == 0 {
@@ -85,16 +111,32 @@ func findMinResumeHeight(store *records.Store, directory *ledger.Directory, coll
 	return max(minHeight, height), err
 }
 
-// dependencyBase is the installed base of a dependency, the state that holds it, and the result of its loadLastHeader.
+// dependencyBase is the installed base of a dependency, and the state that holds it.
 type dependencyBase struct {
+	reader  *worker
 	base    *wire.Snapshot
 	history *wire.HistoryState
-	last    *ledger.Header
+	// scheduling is the header that scheduled the base, and last the last one. The genesis replaces one that the store lacks.
+	scheduling, last *ledger.Header
+}
+
+// wasUnreadableBy reports whether the dependent of header could not read the collection once the base was scheduled.
+func (d dependencyBase) wasUnreadableBy(header *ledger.Header) bool {
+	return d.scheduling.Height == d.base.Base.Height && !slices.ContainsFunc(header.ListMembers(), func(owner ledger.CompanyID) bool {
+		d.reader.cluster.Company = owner
+		return d.reader.mayBeReadAfter(header, d.scheduling)
+	})
 }
 
 // mayBeReadBelowBy reports whether a dependent's header, whose entry is below the base, may read that entry.
 // dependentLast ends the dependent's log.
 func (d dependencyBase) mayBeReadBelowBy(header, dependentLast *ledger.Header) bool {
+	// The stored heights are late after a restart, and absent until a fetched base is released, so that they would refuse intact
+	// backups. The timestamps order the two logs unless one of them shows that a clock has stepped back.
+	isFollowing := isAfterScheduling(header, dependentLast, d.last, d.base)
+	if isFollowing && d.last.ClockEra == 0 && header.ClockEra == dependentLast.ClockEra && d.wasUnreadableBy(header) {
+		return false
+	}
 	for _, passed := range d.history.ReaderHeights {
 		if passed.Reader == header.Collection && passed.BaseHeight >= d.base.Height {
 			return header.Height <= passed.Height
@@ -102,7 +144,7 @@ func (d dependencyBase) mayBeReadBelowBy(header, dependentLast *ledger.Header) b
 	}
 	// No dependent is known to have passed a fetched base before its release. Version 0.3.0 released a base without storing
 	// the heights. A read makes its entry fresh, so a block from after the scheduling has a lower entry only if it reads nothing.
-	return d.history.ReleasedHeight < d.base.Height || !isAfterScheduling(header, dependentLast, d.last, d.base)
+	return d.history.ReleasedHeight < d.base.Height || !isFollowing
 }
 
 // newStoreReader returns a worker that can only load block records.
@@ -116,7 +158,12 @@ func (w *worker) loadLastHeader() (*ledger.Header, error) {
 	if err != nil {
 		return nil, err
 	}
-	record, err := w.loadRecordWithoutWrites(progress.Height)
+	return w.loadHeaderOrGenesis(progress.Height)
+}
+
+// loadHeaderOrGenesis returns the header at height, or the genesis if the store lacks it.
+func (w *worker) loadHeaderOrGenesis(height uint64) (*ledger.Header, error) {
+	record, err := w.loadRecordWithoutWrites(height)
 	if errors.Is(err, kv.ErrCorrupt) {
 		return nil, err
 	} else if err != nil {

@@ -41,6 +41,18 @@ func (s *scenario) backUpTiers(company ledger.CompanyID, roles ...ledger.Role) s
 	return backup
 }
 
+func buildStoreReport(id ledger.NodeID, store *memorykv.Store, directory *ledger.Directory, isSurvivor bool) restoreplan.Report {
+	report := &wire.StoreReport{Node: uint32(id), IsSurvivor: isSurvivor}
+	for _, collection := range directory.Collections {
+		if id.Role() == ledger.RoleOrderer {
+			report.Collections = append(report.Collections, require.Value(orderer.ReportCollection(store, directory, id, collection)))
+		} else {
+			report.Collections = append(report.Collections, require.Value(executor.ReportCollection(records.NewStore(store), directory, collection)))
+		}
+	}
+	return restoreplan.Report{StoreReport: report, Path: id.String()}
+}
+
 // restoreSite follows "cordon company restore" for logs that need no restart. The tiers in backup lose their disks, and the
 // others survive. If the plan is refused, the company stays stopped with its stores unchanged.
 func (s *scenario) restoreSite(company ledger.CompanyID, backup siteBackup) error {
@@ -55,15 +67,7 @@ func (s *scenario) restoreSite(company ledger.CompanyID, backup siteBackup) erro
 		if stores[n] = n.Store.Clone(); isLost {
 			stores[n] = backedUp.Clone()
 		}
-		report := &wire.StoreReport{Node: uint32(n.ID), IsSurvivor: !isLost}
-		for _, collection := range directory.Collections {
-			if n.ID.Role() == ledger.RoleOrderer {
-				report.Collections = append(report.Collections, require.Value(orderer.ReportCollection(stores[n], directory, n.ID, collection)))
-			} else {
-				report.Collections = append(report.Collections, require.Value(executor.ReportCollection(records.NewStore(stores[n]), directory, collection)))
-			}
-		}
-		reports = append(reports, restoreplan.Report{StoreReport: report, Path: n.ID.String()})
+		reports = append(reports, buildStoreReport(n.ID, stores[n], directory, !isLost))
 	}
 	var plans []*restoreplan.Plan
 	for _, collection := range directory.Collections {

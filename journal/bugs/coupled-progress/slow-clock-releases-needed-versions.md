@@ -12,10 +12,11 @@ An executor deletes only once the dependent has a stable checkpoint after such a
 Probes are valid in every format with a retention, so no rule changes.
 
 The release of a base also stores, for each dependent, the height of the first block with such a probe, or else that of the checkpoint that passed. A restore takes the last possible read from that height.
-Until a fetched base is released, every block with a lower entry counts as a possible read.
+Until a fetched base is released, every block with a lower entry counts as a possible read. Both rules [yield to the timestamps](../irreplaceable-base/backup-of-rebuilt-executor-cannot-restore.md) while no log shows a step back.
 
 **Limit.** v0.3.0 stored no heights. Until the next base replaces one that it released, a restore compares timestamps, which it converts across a step back.
 That misjudges a block if the clocks stepped back by more than a retention while the dependent had no block for as long.
+Such a store has no other evidence of the order, and a refusal would make every backup that v0.3.0 took after a step back useless. `TestKnownBugRestoreAfterStepBackMisjudgesBaseOfPreviousRelease` shows the limit.
 
 | Rejected | Why |
 |---|---|
