@@ -82,12 +82,12 @@ func TestBackupsInOrderRestoreBesideUnreadableDependency(t *testing.T) {
 // The dependent passes each base long after an eighth of the retention. The backups begin at every half second, and span 2 s.
 func TestBackupsWithinAnEighthOfTheRetentionRestoreBesideClosedDependency(t *testing.T) {
 	t.Parallel()
-	s := newScenario(t, 0, sim.NewTopology(2, 0, 0, 0, "a+b", "a"))
-	shared, secondCluster := s.FindCollection("a+b"), ledger.ClusterID{Company: 1, Shard: 1}
+	s := newScenario(t, 0, sim.NewTopology(2, 0, 0, 0, "a+b+c", "a+c", "a"))
+	shared, secondCluster := s.FindCollection("a+b+c"), ledger.ClusterID{Company: 1, Shard: 1}
 	s.startNodes()
-	s.retainVersions(20*time.Second, 1, 2)
-	s.requireApplied(s.submitCopy(1, s.FindCollection("a"), shared))
-	s.ChangeMembership(shared, newClosure(1, 2))
+	s.retainVersions(20*time.Second, 1, 2, 3)
+	s.requireApplied(s.submitCopy(1, s.FindCollection("a+c"), shared))
+	s.ChangeMembership(shared, newClosure(1, 2, 3))
 	s.runFor(5 * time.Second)
 	directory, reportsByNode := s.GetOperator(1).Member.Directory, map[ledger.NodeID][]restoreplan.Report{}
 	ageByNode := map[ledger.NodeID]int{secondCluster.Executor(0): 4, firstCluster.Executor(0): 1, firstCluster.Orderer(0): 0, secondCluster.Orderer(0): 0}
