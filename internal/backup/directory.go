@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"google.golang.org/protobuf/proto"
-
 	"pinegate.example/cordon/internal/boundedfile"
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/storage/durable"
@@ -147,5 +145,5 @@ func (d *Directory) commitManifest(manifest *wire.BackupManifest) error {
 }
 
 func (d *Directory) saveReport() error {
-	return config.SaveStoreReport(filepath.Join(d.path, ReportName), proto.CloneOf(d.GetReport()))
+	return config.SaveStoreReport(filepath.Join(d.path, ReportName), d.GetReport())
 }

@@ -3,22 +3,47 @@ package config
 import (
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
+
+// Version 0.3.0 refuses a report file with a field that it does not know, and must read one after a rollback. The file of an
+// executor therefore has the later fields of each collection as an encoded CollectionReport in Header, which only an orderer uses.
 
 // LoadStoreReport reads the report of a backup or of a stopped node.
 func LoadStoreReport(path string) (*wire.StoreReport, error) {
 	report := &wire.StoreReport{}
-	if err := readFile(path, report); err != nil {
+	err := readFile(path, report)
+	for _, collection := range listExecutorCollections(report) {
+		if encoded := collection.Header; err == nil {
+			collection.Header = nil
+			err = proto.UnmarshalOptions{Merge: true}.Unmarshal(encoded, collection)
+		}
+	}
+	if err != nil {
 		return nil, fmt.Errorf("load report %s: %w", path, err)
 	}
 	return report, nil
 }
 
-// SaveStoreReport sets the format version of report, and writes it to path.
+// SaveStoreReport writes report to path, with the format version.
 func SaveStoreReport(path string, report *wire.StoreReport) error {
+	report = proto.CloneOf(report)
 	report.FormatVersion = FormatVersion
+	for _, c := range listExecutorCollections(report) {
+		c.Header = wire.Encode(&wire.CollectionReport{MinResumeHeight: c.MinResumeHeight, Purges: c.Purges, OmittedPurgePosition: c.OmittedPurgePosition})
+		c.MinResumeHeight, c.Purges, c.OmittedPurgePosition = 0, nil, 0
+	}
 	return writeFile(path, report)
+}
+
+func listExecutorCollections(report *wire.StoreReport) []*wire.CollectionReport {
+	if ledger.NodeID(report.Node).Role() != ledger.RoleExecutor {
+		return nil
+	}
+	return report.Collections
 }
 
 // LoadRestorePlan reads a node's plan.

@@ -6,6 +6,9 @@
 
 **Cause.** The report lists purges, so that [a restore does not undo them unnoticed](../../../docs/recovery.md), and v0.3.0 parses it strictly.
 
-**Not fixed in the code.** The rollback's steps now include new backups, and say that a backup restores with the version that took it or a later one. No data is lost: v0.4.0 restores it.
+**Fix.** An executor's report file has the purges and the lowest checkpoint encoded in the field `header`, which v0.3.0 knows and reads only from an orderer's report.
+A restore with v0.3.0 ignores them, as it does with its own backups. The first attempt only added new backups to the rollback's steps, which left the kept copies unreadable.
+
+**Test.** `TestReportFileHasOnlyFieldsOfPreviousRelease`.
 
 **Rejected.** Omitting the purges until format 4 would let a restore from the report alone undo them. A second file could be left behind, with the same effect.
