@@ -116,6 +116,32 @@ func (c ceremony) restoreOrderer(output string, lost *wire.NodeConfig) *wire.Nod
 	return require.Value(config.ReadNodeConfig(filepath.Join(c.root, output, "a-s0-orderer0", provision.ConfigName)))
 }
 
+func TestReportedPositionUsesUpNoPositions(t *testing.T) {
+	t.Parallel()
+	const falsePosition = 1<<53 - 1
+	c := startBundledCeremony(t)
+	c.requireNoError(c.runStep("a", func(d *Directory) error {
+		claimPosition := func(claimant ledger.Role) restoreInput {
+			return restoreInput{modifyReport: func(role ledger.Role, report *wire.CollectionReport) bool {
+				if role == claimant {
+					report.Position = falsePosition
+				}
+				return true
+			}}
+		}
+		if _, err := c.planRestore(d, claimPosition(ledger.RoleOrderer)); err == nil || !strings.Contains(err.Error(), "do not match its header") {
+			t.Errorf("the plan with an orderer's false position has the error %v, expected a refusal", err)
+		}
+		plans, err := c.planRestore(d, claimPosition(ledger.RoleExecutor))
+		c.requireNoError(err)
+		c.requireNoError(d.WriteRestore(plans, RestoreOptions{UpdateOptions: UpdateOptions{OutputDirectory: filepath.Join(c.root, "restore")}, AcceptedLoss: "a:0"}))
+		if position := ledger.Restarts(d.state.Collections["a"].Agreement.Restarts).GetPosition(); position == 0 || position > falsePosition/2 {
+			t.Errorf("the log continues at position %d, expected one that is independent of the reported %d", position, uint64(falsePosition))
+		}
+		return nil
+	}))
+}
+
 func TestSecondRestoreListsNoRestartThatItSupersedes(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)

@@ -64,6 +64,7 @@ type Store struct {
 	limits     Limits
 	tableCache *table.Cache
 	versions   versionCache
+	isReadOnly bool
 	// chunkLists maps a collection to its ChunkList, once a chunk of it was read.
 	chunkLists sync.Map
 
@@ -76,6 +77,13 @@ type Store struct {
 
 // NewStore returns a Store with the default limits.
 func NewStore(backend kv.Store) *Store { return NewStoreWithLimits(backend, DefaultLimits()) }
+
+// NewReadOnlyStore is NewStore for a backend that takes no write. It keeps the log that no run covers in memtables.
+func NewReadOnlyStore(backend kv.Store) *Store {
+	s := NewStore(backend)
+	s.isReadOnly = true
+	return s
+}
 
 // NewStoreWithLimits returns a Store on backend and its files. The caller closes backend. The Store
 // opens a collection at its first use, and does not see what another Store writes to it afterwards.

@@ -61,6 +61,14 @@ func (c *collection) verifyFiles(isSelected func(name string) bool) error {
 	for index := 0; index < countTables(list) && findBase(history) == nil; index++ {
 		tableNames = append(tableNames, formatGenesisTableName(c.id, index*chunksPerTable))
 	}
+	// These files repeat what the store has elsewhere, so they may be absent.
+	chunkFileNames, err := c.directory.List(string(newFileSeries(kindChunks, c.id)))
+	if err != nil {
+		return err
+	}
+	if len(list) > 0 && findBase(history) == nil {
+		tableNames = append(tableNames, chunkFileNames...)
+	}
 	for _, name := range tableNames {
 		if _, err := c.verifyFile(name, math.MaxInt64, isSelected); err != nil {
 			return err

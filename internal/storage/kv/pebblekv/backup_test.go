@@ -168,6 +168,19 @@ func TestBackupReportsDamageToFileOfOpenStore(t *testing.T) {
 	}
 }
 
+// The rest of such a manifest is valid, and lacks the flushed table.
+func TestBackupReportsManifestThatEndsBeforeAFlush(t *testing.T) {
+	directory, options := t.TempDir(), LogOptions()
+	options.DisablesCompactions = true
+	require.ErrorIs(t, runOnStore(directory, options, func(store *Store) error {
+		require.NoError(t, errors.Join(store.Apply(buildBatch(0, 1000)), store.database.Flush()))
+		path := slices.Max(require.Value(filepath.Glob(filepath.Join(directory, "MANIFEST-*"))))
+		size := require.Value(os.Stat(path)).Size()
+		require.NoError(t, errors.Join(store.Apply(buildBatch(1, 1000)), store.database.Flush(), os.Truncate(path, size)))
+		return store.WriteBackup(filepath.Join(t.TempDir(), "backup"))
+	}), kv.ErrCorrupt)
+}
+
 func TestFileMissingFromCopyIsNoDamageToStore(t *testing.T) {
 	backupPath, options := filepath.Join(t.TempDir(), "backup"), LogOptions()
 	options.FileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
