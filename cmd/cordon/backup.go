@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -88,8 +90,12 @@ func newBackupExportCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(3),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			name, path := arguments[0], arguments[1]
+			// A killed export of v0.3.0 has left an unencrypted copy of the store there.
+			if err := os.RemoveAll(path + ".cordon-store"); err != nil {
+				return err
+			}
 			return clientcli.WriteExport(command.OutOrStdout(), name, path, func(writeRecord func(key, value []byte) error) (uint64, error) {
-				return daemon.ScanBackups(command.Context(), arguments[2:], isSingleShard, name, path+".cordon-store", writeRecord)
+				return daemon.ScanBackups(command.Context(), arguments[2:], isSingleShard, name, filepath.Dir(path), writeRecord)
 			})
 		},
 	}

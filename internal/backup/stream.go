@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -29,6 +30,28 @@ type Source struct {
 	CheckFiles func(contents map[string]*io.SectionReader, isChanged func(name string) bool) error
 	// CopyFile writes exactly the first byteCount bytes of the named file.
 	CopyFile func(output io.Writer, name string, byteCount int64) error
+}
+
+// StreamOpener sends request to WriteStream, and returns its output.
+type StreamOpener func(request io.Reader) (io.ReadCloser, error)
+
+// readStream requests the files that known lacks, and passes the stream's manifest and their contents to read.
+func readStream(openStream StreamOpener, known *wire.BackupManifest, read func(manifest *wire.BackupManifest, input io.Reader) error) error {
+	var request bytes.Buffer
+	if _, err := protodelim.MarshalTo(&request, known); err != nil {
+		return err
+	}
+	stream, err := openStream(&request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = stream.Close() }()
+	input := bufio.NewReader(stream)
+	manifest, err := readDelimitedManifest(input)
+	if err != nil {
+		return err
+	}
+	return read(manifest, input)
 }
 
 // WriteStream answers a request of Directory.Update.

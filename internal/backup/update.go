@@ -1,8 +1,6 @@
 package backup
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -11,43 +9,29 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/encoding/protodelim"
 
 	"pinegate.example/cordon/internal/wire"
 )
 
 // Update replaces the backup with the stream that openStream returns for request, unless checkReport
 // refuses that stream's report. It returns the size of the chunks that it has written.
-func (d *Directory) Update(
-	ctx context.Context, openStream func(request io.Reader) (io.ReadCloser, error), checkReport func(*wire.StoreReport) error,
-) (writtenBytes int64, _ error) {
-	var request bytes.Buffer
-	if _, err := protodelim.MarshalTo(&request, d.listCompleteFiles()); err != nil {
-		return 0, err
-	}
-	stream, err := openStream(&request)
-	if err != nil {
-		return 0, err
-	}
-	defer func() { _ = stream.Close() }()
-	input := bufio.NewReader(stream)
-	manifest, err := readDelimitedManifest(input)
-	if err != nil {
-		return 0, err
-	}
-	if err := checkReport(manifest.Report); err != nil {
-		return 0, err
-	}
-	if writtenBytes, err = d.storeContents(ctx, input, manifest.Files); err != nil {
-		return 0, err
-	}
-	if err := d.syncChunkNames(); err != nil {
-		return 0, err
-	}
-	if err := d.commitManifest(manifest); err != nil {
-		return 0, err
-	}
-	return writtenBytes, d.removeUnusedChunks()
+func (d *Directory) Update(ctx context.Context, openStream StreamOpener, checkReport func(*wire.StoreReport) error) (writtenBytes int64, _ error) {
+	err := readStream(openStream, d.listCompleteFiles(), func(manifest *wire.BackupManifest, input io.Reader) (err error) {
+		if err := checkReport(manifest.Report); err != nil {
+			return err
+		}
+		if writtenBytes, err = d.storeContents(ctx, input, manifest.Files); err != nil {
+			return err
+		}
+		if err := d.syncChunkNames(); err != nil {
+			return err
+		}
+		if err := d.commitManifest(manifest); err != nil {
+			return err
+		}
+		return d.removeUnusedChunks()
+	})
+	return writtenBytes, err
 }
 
 // listCompleteFiles returns the manifest without the files that lack a chunk.

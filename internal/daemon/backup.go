@@ -68,36 +68,44 @@ func (c configuration) isNodeReady(ctx context.Context) bool {
 }
 
 func (c configuration) updateBackup(ctx context.Context, outputPath string) (result BackupResult, _ error) {
+	err := c.useBackupSource(ctx, func(openStream backup.StreamOpener) error {
+		directory, err := backup.OpenForUpdate(outputPath)
+		if err != nil {
+			return err
+		}
+		defer directory.Close()
+		result.WrittenBytes, err = directory.Update(ctx, openStream, func(report *wire.StoreReport) error { return c.checkReplacement(directory.GetReport(), report) })
+		if err != nil {
+			return fmt.Errorf("update backup %s: %w", outputPath, err)
+		}
+		result.Report, result.StoreBytes = directory.GetReport(), directory.CountBytes()
+		return nil
+	})
+	return result, err
+}
+
+// useBackupSource calls use with the source of the node's store, whether or not the node runs. use must close each stream.
+func (c configuration) useBackupSource(ctx context.Context, use func(backup.StreamOpener) error) error {
 	if ledger.NodeID(c.config.Node).Role() == ledger.RoleFilter {
-		return result, errors.New("a filter has no store to back up")
+		return errors.New("a filter has no store to back up")
 	}
 	if err := checkUser(c.config.DataDirectory); err != nil {
-		return result, err
+		return err
 	}
-	pid, err := FindLockHolder(c.config.DataDirectory)
+	lock, err := findLock(c.config.DataDirectory)
 	if err != nil {
-		return result, err
+		return err
 	}
-	directory, err := backup.OpenForUpdate(outputPath)
-	if err != nil {
-		return result, err
-	}
-	defer directory.Close()
 	var sender sync.WaitGroup
 	defer sender.Wait()
-	result.WrittenBytes, err = directory.Update(ctx, func(request io.Reader) (io.ReadCloser, error) {
-		if pid != 0 {
+	return use(func(request io.Reader) (io.ReadCloser, error) {
+		if lock.Pid != 0 && lock.Len != commandLockLength {
 			return requestBackupStream(ctx, c.config.AdminSocket, request)
 		}
 		reader, writer := io.Pipe()
 		sender.Go(func() { writer.CloseWithError(c.writeStoppedStream(writer, request)) })
 		return reader, nil
-	}, func(report *wire.StoreReport) error { return c.checkReplacement(directory.GetReport(), report) })
-	if err != nil {
-		return result, fmt.Errorf("update backup %s: %w", outputPath, err)
-	}
-	result.Report, result.StoreBytes = directory.GetReport(), directory.CountBytes()
-	return result, nil
+	})
 }
 
 // getBackupMarkerPath returns the empty file whose modification time is that of the node's last backup, or "" for a filter.

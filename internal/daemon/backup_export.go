@@ -3,24 +3,23 @@ package daemon
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"math"
-	"os"
 	"slices"
 
 	"pinegate.example/cordon/internal/backup"
 	"pinegate.example/cordon/internal/executor"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/pebblekv"
 	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
 )
 
 // ScanBackups visits the records of the named collection in one executor backup of each shard, as of the highest position
-// that all of them have reached, and returns that position. It extracts one backup at a time into workPath, which it replaces and deletes.
+// that all of them have reached, and returns that position. It copies one backup at a time to the volume of workDirectory.
 // If isSingleShard is set, paths must be one backup, and only its shard is visited.
-func ScanBackups(ctx context.Context, paths []string, isSingleShard bool, name, workPath string, visit func(key, value []byte) error) (position uint64, _ error) {
+func ScanBackups(ctx context.Context, paths []string, isSingleShard bool, name, workDirectory string, visit func(key, value []byte) error) (position uint64, _ error) {
 	var directories []*backup.Directory
 	var reports []*wire.StoreReport
 	for _, path := range paths {
@@ -33,7 +32,7 @@ func ScanBackups(ctx context.Context, paths []string, isSingleShard bool, name, 
 	}
 	collection, position, err := findCommonPosition(paths, reports, isSingleShard, name)
 	for index := 0; err == nil && index < len(directories); index++ {
-		if err = scanBackup(ctx, directories[index], workPath, collection, position, visit); err != nil {
+		if err = scanBackup(ctx, directories[index], workDirectory, collection, position, visit); err != nil {
 			err = fmt.Errorf("backup %s: %w", paths[index], err)
 		}
 	}
@@ -64,17 +63,18 @@ func findCommonPosition(paths []string, reports []*wire.StoreReport, isSingleSha
 	return collection, position, nil
 }
 
-func scanBackup(ctx context.Context, directory *backup.Directory, workPath string, collection, position uint64, visit func(key, value []byte) error) (err error) {
-	if err := errors.Join(os.RemoveAll(workPath), os.Mkdir(workPath, 0o700)); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(workPath)) }()
-	if err := directory.ExtractFiles(ctx, workPath); err != nil {
-		return err
-	}
-	store, err := pebblekv.OpenBackup(workPath, pebblekv.RecordOptions())
+func scanBackup(ctx context.Context, directory *backup.Directory, workDirectory string, collection, position uint64, visit func(key, value []byte) error) error {
+	spool, err := directory.SpoolFiles(ctx, workDirectory)
 	if err != nil {
 		return err
 	}
-	return errors.Join(executor.ScanUnpurgedRecords(ctx, records.NewStore(store), collection, position, visit), store.Close())
+	return readSpooledRecords(spool, func(store *records.Store) error {
+		return executor.ScanUnpurgedRecords(ctx, store, collection, position, visit)
+	})
+}
+
+// readSpooledRecords calls read with the executor's store in spool, and closes spool.
+func readSpooledRecords(spool *backup.Spool, read func(*records.Store) error) error {
+	defer spool.Close()
+	return pebblekv.ReadBackup(spool.Contents, func(store kv.Store) error { return read(records.NewReadOnlyStore(store)) })
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/logqueue"
+	"pinegate.example/cordon/internal/storage/kv/pebblekv"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -48,3 +49,15 @@ func AssumeFullDisk() { measureFreeBytes = func(string) (uint64, error) { return
 
 // ShortenBackupTimeout makes this process end a backup that makes no progress for two seconds.
 func ShortenBackupTimeout() { backupIdleTimeout = 2 * time.Second }
+
+// UseStoppedStore calls use while it holds the store of the node at configPath, as a backup does.
+func UseStoppedStore(configPath string, use func()) error {
+	c, err := loadConfiguration(configPath)
+	if err != nil {
+		return err
+	}
+	return c.useStoppedStore(func(*pebblekv.Store) error {
+		use()
+		return nil
+	})
+}

@@ -72,7 +72,7 @@ func (c configuration) useStoppedStore(use func(*pebblekv.Store) error) error {
 
 // useLockedStore is useStoppedStore without its checks of the role and the directory.
 func (c configuration) useLockedStore(use func(*pebblekv.Store) error) error {
-	lockFile, err := acquireLock(c.config.DataDirectory)
+	lockFile, err := acquireCommandLock(c.config.DataDirectory)
 	if err != nil {
 		return err
 	}

@@ -76,7 +76,7 @@ func (c configuration) restoreArchive(path string) error {
 
 func (c configuration) installStore(extractFiles func(stagingPath string) error) error {
 	dataDirectory := c.config.DataDirectory
-	lockFile, err := acquireLock(dataDirectory)
+	lockFile, err := acquireCommandLock(dataDirectory)
 	if err != nil {
 		return err
 	}

@@ -5,21 +5,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"pinegate.example/cordon/internal/backup"
 	"pinegate.example/cordon/internal/executor/export"
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/storage/kv/pebblekv"
 	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
 )
 
 // ExportState writes to outputPath the records with which a company that was added to a collection starts, as far as
-// the executor at configPath has them. That executor may be running. Two temporary copies of its store lie beside outputPath.
-func ExportState(ctx context.Context, configPath, collectionName, memberName, outputPath string) (_ *ledger.Header, _ *records.GenesisArtifact, err error) {
+// the executor at configPath has them. That executor may be running. A temporary copy of its store needs space on the volume of outputPath.
+func ExportState(ctx context.Context, configPath, collectionName, memberName, outputPath string) (joinBlock *ledger.Header, artifact *records.GenesisArtifact, _ error) {
 	c, err := loadConfiguration(configPath)
 	if err != nil {
 		return nil, nil, err
@@ -33,47 +31,32 @@ func ExportState(ctx context.Context, configPath, collectionName, memberName, ou
 	case collection == nil || memberIndex < 0:
 		return nil, nil, fmt.Errorf("the executor has no collection %.80q with the member %.80q", collectionName, memberName)
 	}
-	workPath := outputPath + "-store"
-	defer func() { err = errors.Join(err, os.RemoveAll(workPath)) }()
-	store, err := c.openStoreCopy(ctx, workPath)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer func() { err = errors.Join(err, store.Close()) }()
-	recordStore := records.NewStore(store)
-	joinBlock, err := export.FindJoinBlock(recordStore, c.directory, collection, ledger.CompanyID(companies[memberIndex].Id))
-	if err != nil {
-		return nil, nil, err
-	}
-	builder, err := records.NewGenesisBuilder(outputPath, uint64(collection.ID))
-	if err != nil {
-		return nil, nil, err
-	}
-	defer builder.Close()
-	if err := export.VisitRecords(recordStore, collection, joinBlock, func(record records.GenesisRecord) error {
-		return cmp.Or(ctx.Err(), builder.AddVersion(record))
+	var spool *backup.Spool
+	if err := c.useBackupSource(ctx, func(openStream backup.StreamOpener) (err error) {
+		spool, err = backup.SpoolStream(ctx, openStream, filepath.Dir(outputPath))
+		return err
 	}); err != nil {
 		return nil, nil, err
 	}
-	artifact, err := builder.Finish()
+	err = readSpooledRecords(spool, func(store *records.Store) (err error) {
+		if joinBlock, err = export.FindJoinBlock(store, c.directory, collection, ledger.CompanyID(companies[memberIndex].Id)); err == nil {
+			artifact, err = writeExportedRecords(ctx, store, collection, joinBlock, outputPath)
+		}
+		return err
+	})
 	return joinBlock, artifact, err
 }
 
-func (c configuration) openStoreCopy(ctx context.Context, workPath string) (*pebblekv.Store, error) {
-	chunksPath, storePath := filepath.Join(workPath, "backup"), filepath.Join(workPath, "store")
-	if err := os.MkdirAll(storePath, 0o700); err != nil {
-		return nil, err
-	}
-	if _, err := c.updateBackup(ctx, chunksPath); err != nil {
-		return nil, err
-	}
-	directory, err := backup.Open(chunksPath)
+func writeExportedRecords(ctx context.Context, store *records.Store, collection *ledger.Collection, joinBlock *ledger.Header, outputPath string) (*records.GenesisArtifact, error) {
+	builder, err := records.NewGenesisBuilder(outputPath, uint64(collection.ID))
 	if err != nil {
 		return nil, err
 	}
-	defer directory.Close()
-	if err := directory.ExtractFiles(ctx, storePath); err != nil {
+	defer builder.Close()
+	if err := export.VisitRecords(store, collection, joinBlock, func(record records.GenesisRecord) error {
+		return cmp.Or(ctx.Err(), builder.AddVersion(record))
+	}); err != nil {
 		return nil, err
 	}
-	return pebblekv.OpenBackup(storePath, pebblekv.RecordOptions())
+	return builder.Finish()
 }

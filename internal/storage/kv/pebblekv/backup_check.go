@@ -2,6 +2,7 @@ package pebblekv
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"maps"
@@ -21,13 +22,11 @@ type FileVerifier func(store kv.Store, isSelected func(name string) bool) error
 // CheckBackup returns an error unless Pebble can open the files of a directory from WriteBackup, given by name, and those for
 // which isSelected holds pass their checksums. verifyFiles checks the files of kv.Store.GetFiles. Nothing is written.
 func CheckBackup(contents map[string]*io.SectionReader, isSelected func(diskName string) bool, verifyFiles FileVerifier) error {
-	names := vfs.NewMem()
-	for name := range contents {
-		if _, err := names.Create(name, vfs.WriteCategoryUnspecified); err != nil {
-			return err
-		}
+	fileSystem, err := newSectionFS(contents)
+	if err != nil {
+		return err
 	}
-	fileSystem, selectedFiles := sectionFS{names, contents}, map[string]bool{}
+	selectedFiles := map[string]bool{}
 	for _, diskName := range slices.Sorted(maps.Keys(contents)) {
 		if name, isFile := files.ParseDiskName(diskName); isFile {
 			selectedFiles[name] = isSelected(diskName)
@@ -37,9 +36,25 @@ func CheckBackup(contents map[string]*io.SectionReader, isSelected func(diskName
 			}
 		}
 	}
-	return useReadOnlyDatabase(fileSystem, "/", func(database *pebble.DB) error {
-		return verifyFiles(copiedStore{&Store{database: database}, contents}, func(name string) bool { return selectedFiles[name] })
+	return fileSystem.useStore(func(store kv.Store) error {
+		return verifyFiles(store, func(name string) bool { return selectedFiles[name] })
 	})
+}
+
+// ReadBackup calls use with the read-only store in the files of a directory from WriteBackup, given by name.
+func ReadBackup(contents map[string]*io.SectionReader, use func(kv.Store) error) error {
+	const marker = formatMarker + backupSuffix
+	if contents[marker] == nil {
+		return fmt.Errorf("%w: the backup lacks the file %s", ErrUnknownFormat, marker)
+	}
+	if _, err := findFormatMarker(slices.DeleteFunc(slices.Sorted(maps.Keys(contents)), func(name string) bool { return name == marker })); err != nil {
+		return err
+	}
+	fileSystem, err := newSectionFS(contents)
+	if err != nil {
+		return err
+	}
+	return fileSystem.useStore(use)
 }
 
 // copiedStore is the read-only kv.Store of a backup.
@@ -82,6 +97,20 @@ func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), ni
 type sectionFS struct {
 	vfs.FS
 	contents map[string]*io.SectionReader
+}
+
+func newSectionFS(contents map[string]*io.SectionReader) (sectionFS, error) {
+	s := sectionFS{vfs.NewMem(), contents}
+	for name := range contents {
+		if _, err := s.Create(name, vfs.WriteCategoryUnspecified); err != nil {
+			return s, err
+		}
+	}
+	return s, nil
+}
+
+func (s sectionFS) useStore(use func(kv.Store) error) error {
+	return useReadOnlyDatabase(s, "/", func(database *pebble.DB) error { return use(copiedStore{&Store{database: database}, s.contents}) })
 }
 
 func (s sectionFS) Open(path string, _ ...vfs.OpenOption) (vfs.File, error) {
