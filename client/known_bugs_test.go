@@ -24,16 +24,6 @@ func TestKnownBugModifiedClientExecutesCallAgainAfterUpgrade(t *testing.T) {
 	})
 }
 
-// A retention deletes an outcome's result, since that may hold a purged value.
-func TestKnownBugShortRetentionLeavesRetryWithoutReceipt(t *testing.T) {
-	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
-		payment := newPayment("key", 0)
-		l.requireApplied(l.openClient(), payment)
-		l.pruneOutcomes("a")
-		require.ExpectFailure(t, l.submitPayment(l.openClient(), payment).Err, "history_pruned")
-	})
-}
-
 // A position is a number, so the condition of a caller that has confused two collections equals that of a correct one.
 func TestKnownBugPositionOfAnotherCollectionLosesUpdate(t *testing.T) {
 	runLedgerWith(t, ledger.CurrentFormat, []string{"a", "a+b"}, func(t *testing.T, l *simulatedLedger) {

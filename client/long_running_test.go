@@ -136,7 +136,7 @@ func TestRetryGetsOutcomeAfterDependencyHasClosed(t *testing.T) {
 func TestPrunedRetryLearnsItsStatusAfterDependencyHasClosed(t *testing.T) {
 	runWithDependency(t, func(t *testing.T, l *simulatedLedger) {
 		l.installDependentPayer()
-		transactions := []Transaction{newPayment("add", 0, GetFrom(dependencyName, "price")), newPaymentCall("call", "")}
+		transactions := []Transaction{newPayment("add", 0, GetFrom(dependencyName, "price")), addReturnedValue(newPaymentCall("call", ""), 0)}
 		var positions []uint64
 		for _, transaction := range transactions {
 			positions = append(positions, l.requireApplied(l.openClient(), transaction).ID.Position)

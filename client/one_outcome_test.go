@@ -110,10 +110,16 @@ func (l *simulatedLedger) pruneOutcomes(collection string) {
 	}
 }
 
+// addReturnedValue makes the receipt of transaction one that a retention deletes.
+func addReturnedValue(transaction Transaction, shard int) Transaction {
+	transaction.Operations = append(transaction.Operations, Add(findKeyOnShard("count", shard), 1))
+	return transaction
+}
+
 func TestRetryOfPrunedOutcomeIsUnknown(t *testing.T) {
 	runWithOwnedKeys(t, func(t *testing.T, l *simulatedLedger) {
 		l.installPayer(1)
-		payments := []Transaction{newPaymentCall(findKeyOnShard("call", 0), ""), newPayment(findKeyOnShard("add", 0), 1)}
+		payments := []Transaction{addReturnedValue(newPaymentCall(findKeyOnShard("call", 0), ""), 1), newPayment(findKeyOnShard("add", 0), 1)}
 		for _, payment := range payments {
 			l.requireApplied(l.openClient(), payment)
 		}
@@ -130,10 +136,17 @@ func TestRetryOfPrunedOutcomeIsUnknown(t *testing.T) {
 	})
 }
 
+// A returned value, an event and the message of a refusal may each quote a purged record.
 func TestRetryAfterShortRetentionLearnsItsStatus(t *testing.T) {
 	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
 		l.installPayer(1)
-		payments := []Transaction{newPaymentCall(findKeyOnShard("call", 0), ""), newPayment("add", 0), newPayment("refused", 2, RequireExists("absent"))}
+		payments := []Transaction{addReturnedValue(newPaymentCall(findKeyOnShard("call", 0), ""), 1), newPayment("add", 0)}
+		source := "def run_keys(a): return [write('quoted')]\ndef run(ctx, a):\n  if a == 'event': ctx.emit('quote', a)\n" +
+			"  if a == 'refusal': refuse(a)\n  if a == 'return': return a\n"
+		require.Value(l.openClient().ApproveContract(t.Context(), "a", Contract{Name: "quoter", Source: []byte(source)}))
+		for _, kind := range []string{"event", "refusal", "return"} {
+			payments = append(payments, Transaction{Collection: "a", IdempotencyKey: kind, Operations: []Operation{Call("quoter", "run", kind)}})
+		}
 		var receipts []*Receipt
 		for _, payment := range payments {
 			receipts = append(receipts, l.submitPayment(l.openClient(), payment).Receipt)

@@ -52,7 +52,7 @@ func describeRetention(retention company.Retention, revision uint32) string {
 			text += " An earlier revision that your nodes have received can still apply until this one does."
 		}
 		if *versions > 0 && *versions < ledger.OutcomeRetention {
-			text += " A retry that comes later than --versions does not execute again, but gets no receipt."
+			text += " A retry that comes later than --versions does not execute again, but gets no receipt that has values or events."
 		}
 	}
 	return text + " Next: cordon company update"

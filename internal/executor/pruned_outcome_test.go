@@ -35,3 +35,24 @@ func TestOutcomeBeforeTheEarliestPositionIsPrunedInEveryScope(t *testing.T) {
 		t.Errorf("a lookup with the dependency has the result %v, expected a status", result)
 	}
 }
+
+// A reuse of the idempotency key extends the outcome, but not the vector of its block.
+func TestReceiptOfPlainWriteIsKeptForTheRetryPeriod(t *testing.T) {
+	w := newWorld(t, getFixture(), 1, maker)
+	log, key := w.private, formatKeyOnShard(w, 0, 0)
+	write := log.newTransaction(newPut(key, []byte("1")))
+	reuse := require.Value(contract.Parse(wire.Encode(&wire.Transaction{IdempotencyKey: write.IdempotencyKey, Operations: []*wire.Operation{newPut(key, nil)}})))
+	w.requireApplied("the write", w.executeBlock(log, log.sealAtCurrentTime(write))[0])
+	log.change = ledger.NewRetentionChange(log.collection.ID, &wire.VersionRetention{Revision: 1, Seconds: 1})
+	advanceTo := func(elapsedTime time.Duration) {
+		for ; log.elapsedTime < elapsedTime; log.elapsedTime = min(log.elapsedTime+9*time.Minute, elapsedTime) {
+			w.commitBlock(log, log.sealAtCurrentTime(log.newTransaction(newPut(key, nil))))
+			w.network.RunFor(20 * time.Millisecond)
+		}
+	}
+	advanceTo(lastOutcomeTime)
+	results := w.executeBlock(log, log.sealAtCurrentTime(write), log.sealAtCurrentTime(reuse))
+	w.requireApplied("the retry in the outcome's last second", results[0])
+	advanceTo(lastOutcomeTime + time.Second)
+	w.requireResult("a later retry", w.executeBlock(log, log.sealAtCurrentTime(write))[0], wire.Verdict_VERDICT_NOT_EXECUTED, wire.Reason_REASON_HISTORY_PRUNED)
+}

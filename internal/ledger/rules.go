@@ -97,7 +97,8 @@ type Rules struct {
 	ConfirmsBindings bool
 	// ChecksOtherEncodings: a call's result is recorded only if it has checked each shard on which another encoding may have an outcome.
 	ChecksOtherEncodings bool
-	// KeepsPrunedStatus: an outcome keeps its verdict and its reason after the earliest position has passed it.
+	// KeepsPrunedStatus: an outcome keeps its verdict and its reason after the earliest position has passed it, and its whole
+	// receipt if that has no erasable data.
 	KeepsPrunedStatus bool
 	// CopiesNoErasableValues: no repetition stages a purged value, and an extended outcome from before the earliest position loses its result.
 	CopiesNoErasableValues bool

@@ -72,12 +72,15 @@ func (p Parameters) allowsVectorDelta(parent *Header, change *Change) bool {
 	return parent.GetRules().HasLongVectors && change == nil && parent.Height > 0 && !p.IsCheckpoint(parent)
 }
 
+// IsLongVector reports whether leaders encode a vector of entryCount entries as a delta. An executor prepares a delta only after it has
+// verified the base, once per checkpoint interval. That wait is not worth the bytes of a short vector: 32 entries at the default interval.
+func (p Parameters) IsLongVector(entryCount int) bool {
+	return uint64(entryCount) > p.CheckpointBytes/(DefaultCheckpointBytes/32)
+}
+
 // NewCompactHeader is NewHeader, but encodes a long vector as a delta if the rules allow that.
 func (p Parameters) NewCompactHeader(parent *Header, fields *wire.Header) *Header {
-	// An executor prepares a delta only after it has verified the base, once per checkpoint
-	// interval. That wait is not worth the bytes of a short vector: 32 entries at the default interval.
-	isLong := uint64(len(fields.DependencyHeights)) > p.CheckpointBytes/(DefaultCheckpointBytes/32)
-	if !isLong || fields.SignedChange != nil || !p.allowsVectorDelta(parent, nil) {
+	if !p.IsLongVector(len(fields.DependencyHeights)) || fields.SignedChange != nil || !p.allowsVectorDelta(parent, nil) {
 		return p.NewHeader(parent, fields)
 	}
 	delta, parentIndexes := &wire.VectorDelta{}, parent.VectorDelta.GetIndexes()

@@ -179,9 +179,8 @@ func TestOperationsPurge(t *testing.T) {
 		t.Errorf("the records are %+v, and an earlier read has the error %v", values, err)
 	}
 	retry := client.Transaction{Collection: shared, IdempotencyKey: "write", Operations: []client.Operation{client.Put("patient", []byte(secret))}}
-	_, err = maker.Submit(t.Context(), retry)
-	if unknown, isUnknown := errors.AsType[*client.UnknownError](err); !isUnknown || unknown.Reason != client.ReasonHistoryPruned {
-		t.Errorf("a retry of the purged write has the error %v", err)
+	if receipt, err := maker.Submit(t.Context(), retry); err != nil || receipt.ID.String() != written.ID.String() {
+		t.Errorf("a retry of the purged write has the receipt %+v and the error %v, expected the ID %v", receipt, err, written.ID)
 	}
 	c.StartNodes(source)
 	load.WaitForReceiptsOf(func(flow harness.Flow) bool { return flow.Collection == "maker" })

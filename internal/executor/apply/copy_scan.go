@@ -223,7 +223,7 @@ func (c *CopyScan) scanOutcome(write *wire.RecordWrite) error {
 	default:
 		expirySeconds, _ := records.CutExpiry(write.Data)
 		c.lastExpirySeconds = max(c.lastExpirySeconds, expirySeconds)
-		if outcome.Result != nil || len(outcome.WrittenValues) > 0 {
+		if (outcome.Result != nil || len(outcome.WrittenValues) > 0) && !records.IsKeptWhole(outcome) {
 			c.cleanPosition = min(c.cleanPosition, outcome.Position-1)
 		}
 	}

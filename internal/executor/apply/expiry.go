@@ -55,8 +55,7 @@ func (r *Run) extendOutcomes(s *sectionRun, t *plan.Transaction) (isComplete boo
 // encodeExtendedOutcome returns the data that rewrites an outcome record with a later expiry. It omits a result that
 // no answer shows any more, since each copy of that would delay the erasure of its values until a base has passed the copy.
 func (r *Run) encodeExtendedOutcome(expirySeconds uint64, outcome *wire.Outcome) []byte {
-	isPruned := outcome.Position != 0 && outcome.Position <= r.GetEarliest().GetPosition() && !outcome.IsFence
-	if isPruned && r.environment.Rules.CopiesNoErasableValues {
+	if rules := r.environment.Rules; IsPruned(outcome, r.GetEarliest().GetPosition(), rules) && rules.CopiesNoErasableValues {
 		return records.EncodeReducedOutcome(expirySeconds, outcome)
 	}
 	return wire.AppendEncoded(records.AppendExpiry(nil, expirySeconds), outcome)

@@ -51,7 +51,7 @@ func (r *Run) answerFencedCall(t *plan.Transaction, fences []*wire.Outcome) Answ
 			if r.environment.Rules.RecordsClientKey {
 				fence.Result.ClientKey = findExecutingKey(fence, t)
 			}
-			answer = Answer{t, fence.Result, fence.Position}
+			answer = r.buildRepeatedAnswer(t, fence)
 		}
 	}
 	return answer

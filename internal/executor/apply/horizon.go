@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/executor/plan"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
@@ -52,12 +53,17 @@ func (r *Run) advanceHorizon() {
 	}
 }
 
-// hidePrunedAnswer replaces the answer to a retry whose first execution precedes the horizon. A base keeps
-// neither its result nor its dependency vector.
-func (r *Run) hidePrunedAnswer(answer *Answer) {
-	if answer.Position != 0 && answer.Position <= r.GetEarliest().GetPosition() {
-		*answer = buildNotExecuted(answer.Transaction, wire.Reason_REASON_HISTORY_PRUNED)
+// IsPruned reports whether a block with rules and earliestPosition withholds the result of an outcome record or a fence.
+func IsPruned(record *wire.Outcome, earliestPosition uint64, rules *ledger.Rules) bool {
+	return record.Position != 0 && record.Position <= earliestPosition && !(rules.KeepsPrunedStatus && records.IsKeptWhole(record))
+}
+
+// buildRepeatedAnswer returns the answer to the retry t, whose first execution has written record.
+func (r *Run) buildRepeatedAnswer(t *plan.Transaction, record *wire.Outcome) Answer {
+	if IsPruned(record, r.GetEarliest().GetPosition(), r.environment.Rules) {
+		return buildNotExecuted(t, wire.Reason_REASON_HISTORY_PRUNED)
 	}
+	return Answer{t, record.Result, record.Position}
 }
 
 // pruneExpiring gives loaded records the form that they have in a base, which executors install at different times.

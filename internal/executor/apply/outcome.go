@@ -42,7 +42,7 @@ func (r *Run) encodeOutcome(t *plan.Transaction, result *wire.Result) []byte {
 		}
 	}
 	if r.environment.Rules.KeepsPrunedStatus {
-		outcome.StatusBits = encodeStatus(result, len(outcome.ReadCollections) > 0)
+		outcome.StatusBits = encodeStatus(t, result, len(outcome.ReadCollections) > 0)
 	}
 	if hasOnlyWrittenValues(result, t.Position) {
 		outcome.Result = nil
@@ -229,7 +229,7 @@ func (r *Run) answerRepetition(t *plan.Transaction, stored []repeatRecord) (Answ
 			if r.environment.Rules.RecordsClientKey && !record.isUnderOwnKey {
 				outcome.Result.ClientKey = findExecutingKey(outcome, t)
 			}
-			return Answer{t, outcome.Result, outcome.Position}, nil
+			return r.buildRepeatedAnswer(t, outcome), nil
 		}
 		// Another encoding does not get the result, since a proof must name the versions that ran.
 		hasSameCalls := r.hasSameCalls(outcome, t)

@@ -3,14 +3,17 @@ package apply
 import (
 	"slices"
 
+	"pinegate.example/cordon/internal/executor/plan"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 )
 
-// A base drops an outcome's result, which may hold a purged value. Outcome.StatusBits stays, so that a retry still learns how it ended.
+// A base drops a result that may hold a purged value. Outcome.StatusBits stays, so that a retry still learns how it ended.
 const (
-	statusApplied = 1 << iota
+	statusKeptWhole = records.StatusKeptWhole << iota
+	statusApplied
 	statusRefused
 	statusReadsDependency
 	// statusHidden keeps the field's size in the export for an added member.
@@ -20,7 +23,7 @@ const (
 )
 
 // encodeStatus returns Outcome.StatusBits of a final result.
-func encodeStatus(result *wire.Result, readsDependency bool) uint32 {
+func encodeStatus(t *plan.Transaction, result *wire.Result, readsDependency bool) uint32 {
 	bits := uint32(result.Reason)<<statusReasonShift | statusRefused
 	if result.Verdict == wire.Verdict_VERDICT_APPLIED {
 		bits = statusApplied
@@ -28,13 +31,24 @@ func encodeStatus(result *wire.Result, readsDependency bool) uint32 {
 	if readsDependency {
 		bits |= statusReadsDependency
 	}
+	if !hasErasableData(t, result) {
+		bits |= statusKeptWhole
+	}
 	return bits
 }
 
-// HideStatus removes the status from outcome without changing its encoded size.
+// hasErasableData reports whether the result of t has bytes that may stem from a record's value.
+func hasErasableData(t *plan.Transaction, result *wire.Result) bool {
+	return result.Message != "" || len(result.Events) > 0 || slices.ContainsFunc(result.Values, func(value *wire.Value) bool {
+		isEmptyReturn := t.Body.HasCall() && value.GetPosition() == 0 && string(value.GetData()) == "null"
+		return len(value.GetData()) > 0 && !isEmptyReturn
+	})
+}
+
+// HideStatus removes the status from outcome without changing its encoded size, now or in a base.
 func HideStatus(outcome *wire.Outcome) {
 	if outcome.StatusBits != 0 {
-		outcome.StatusBits = statusHidden
+		outcome.StatusBits = statusHidden | outcome.StatusBits&statusKeptWhole
 	}
 }
 

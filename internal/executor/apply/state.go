@@ -71,6 +71,8 @@ type Run struct {
 	addedRevocations []*wire.Revocation
 	// hasIndexedClients is true if the block has written a client index that is not empty.
 	hasIndexedClients bool
+	// lastOutcomeExpirySeconds is the latest expiry of the outcome records that the block has written on this shard, or zero.
+	lastOutcomeExpirySeconds uint64
 
 	// The remaining fields save allocations.
 	arguments  []*wire.Value
@@ -222,6 +224,7 @@ func (r *Run) RunCrossSection(incoming [][]byte) error {
 	if key, data := r.changes.BuildSummary(header); key != nil {
 		r.addWrite(records.NamespaceSummary, key, header.GetLastPosition(), data)
 	}
+	r.addVectorRecord()
 	r.advanceHorizon()
 	// A chain of loaders would retain every earlier run.
 	r.loader.unstored = nil

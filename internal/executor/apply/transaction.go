@@ -7,6 +7,7 @@ import (
 	"pinegate.example/cordon/internal/contract/script"
 	"pinegate.example/cordon/internal/executor/plan"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -21,7 +22,6 @@ func (r *Run) executeSection(s *sectionRun) error {
 			return err
 		}
 		if t.Opened.Submission.GetReplyingCluster() == r.state.cluster {
-			r.hidePrunedAnswer(&answer)
 			// Applying the budget now releases the results of calls, which alias no loaded value.
 			r.replyBudget.ChargeReply(&answer)
 			r.Answers = append(r.Answers, answer)
@@ -269,6 +269,10 @@ func (r *Run) setValue(s *sectionRun, slot int32, value *wire.Value) (isStored b
 func (r *Run) writeValue(key *plan.Key, value *wire.Value) (isStored bool) {
 	if int(key.Shard) != r.Block.Shard {
 		return false
+	}
+	if key.Space == plan.SpaceExpiring && plan.IsOutcomeKey(key.Name) {
+		expirySeconds, _ := records.CutExpiry(value.Data)
+		r.lastOutcomeExpirySeconds = max(r.lastOutcomeExpirySeconds, expirySeconds)
 	}
 	r.writes.appendWrite(&wire.RecordWrite{
 		Namespace: uint32(key.Space.GetNamespace()), Key: key.Name, Position: value.Position, Deleted: !value.Exists, Data: value.Data,

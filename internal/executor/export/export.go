@@ -120,7 +120,7 @@ func VisitRecords(store *records.Store, collection *ledger.Collection, joinBlock
 		isExpiring := record.Namespace == records.NamespaceExpiring
 		switch {
 		case record.Namespace == records.NamespaceSystem && isUnusedSource(record.Key),
-			isExpiring && (plan.IsStagedKey(record.Key) || records.IsExpired(record.Value, joinBlock.GetLogSeconds())):
+			isExpiring && (plan.IsStagedKey(record.Key) || apply.IsVectorKey(record.Key) || records.IsExpired(record.Value, joinBlock.GetLogSeconds())):
 			return nil
 		case isExpiring && plan.IsOutcomeKey(record.Key):
 			if record.Position <= horizon.GetEarliest().GetPosition() {

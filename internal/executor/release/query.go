@@ -195,11 +195,16 @@ func (s *queryStorage) LoadOutcome(idempotencyKey []byte, position uint64) ([]by
 	if outcome == nil {
 		return nil, err
 	}
-	if outcome.Position <= s.horizon.GetEarliest().GetPosition() {
-		s.prunedOutcome = apply.DescribePrunedOutcome(outcome, s.header, s.submission)
-		return nil, errOutcomePruned
+	var positions []uint64
+	if apply.IsPruned(outcome, s.horizon.GetEarliest().GetPosition(), s.header.GetRules()) {
+		err = errOutcomePruned
+	} else {
+		positions, err = s.builder.loadDependencyPositions(outcome.Position, s.header)
 	}
-	positions, err := s.builder.loadDependencyPositions(outcome.Position, s.header)
+	if err != nil {
+		s.prunedOutcome = apply.DescribePrunedOutcome(outcome, s.header, s.submission)
+		return nil, err
+	}
 	disclosed := &wire.Outcome{
 		Result:              outcome.Result,
 		Position:            outcome.Position,
@@ -217,5 +222,5 @@ func (s *queryStorage) LoadOutcome(idempotencyKey []byte, position uint64) ([]by
 	if outcome.IsFence {
 		disclosed.IsFence, disclosed.UnboundDigest = true, outcome.UnboundDigest
 	}
-	return wire.Encode(disclosed), err
+	return wire.Encode(disclosed), nil
 }

@@ -1,6 +1,7 @@
 package release
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -170,13 +171,32 @@ func (b *Builder) setDependencyPositions(outcome *wire.Outcome, header *ledger.H
 		return nil
 	}
 	outcome.DependencyPositions, err = b.loadDependencyPositions(outcome.Position, header)
+	if errors.Is(err, errOutcomePruned) {
+		outcome.Result = &wire.Result{Verdict: wire.Verdict_VERDICT_NOT_EXECUTED, Reason: wire.Reason_REASON_HISTORY_PRUNED}
+		outcome.Position, outcome.DependencyPositions, err = 0, header.DependencyPositions, nil
+	}
 	return err
 }
 
-// loadDependencyPositions returns the vector of an outcome record's position, in a block before header.
+// loadDependencyPositions returns the vector of an outcome record's position, in a block before header, or errOutcomePruned.
 func (b *Builder) loadDependencyPositions(position uint64, header *ledger.Header) ([]uint64, error) {
 	if len(header.Dependencies) == 0 {
 		return nil, nil
+	}
+	loader := apply.Loader{Store: b.Store, Collection: b.Collection.ID}
+	if header.VersionRetention != nil && header.GetRules().KeepsPrunedStatus {
+		horizon, err := loader.LoadHorizon(header.FirstPosition - 1)
+		if err != nil {
+			return nil, err
+		}
+		// The result must not depend on whether this executor still has that block.
+		if position <= horizon.GetEarliest().GetPosition() {
+			positions, err := loader.LoadKeptVector(position, header)
+			if err == nil && positions == nil {
+				err = errOutcomePruned
+			}
+			return positions, err
+		}
 	}
 	stamp, err := b.Store.GetDependencyVector(uint64(b.Collection.ID), position)
 	if err == nil {

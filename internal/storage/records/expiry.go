@@ -138,12 +138,20 @@ const (
 	StagedKeyBytes  = 36
 )
 
-// PruneExpiring returns what a base keeps of an expiring record: an outcome without its result, and no staged values.
+// StatusKeptWhole is the bit of wire.Outcome.StatusBits which says that the result has no data that a purge may erase.
+const StatusKeptWhole = 1
+
+// IsKeptWhole reports whether a base keeps an outcome record or a fence with its result.
+func IsKeptWhole(record *wire.Outcome) bool {
+	return record.IsFence || record.StatusBits&StatusKeptWhole != 0
+}
+
+// PruneExpiring returns what a base keeps of an expiring record: an outcome without an erasable result, and no staged values.
 // The result may alias data, and pruning it again does not change it.
 func PruneExpiring(key, data []byte) (pruned []byte, isKept bool) {
 	var outcome wire.Outcome
 	expirySeconds, encoded := CutExpiry(data)
-	if len(key) != OutcomeKeyBytes || outcome.UnmarshalVTUnsafe(encoded) != nil || outcome.IsFence {
+	if len(key) != OutcomeKeyBytes || outcome.UnmarshalVTUnsafe(encoded) != nil || IsKeptWhole(&outcome) {
 		return data, len(key) != StagedKeyBytes
 	}
 	return EncodeReducedOutcome(expirySeconds, &outcome), true
