@@ -114,6 +114,9 @@ func (f *Files) readFile(path string, visit visitFunc) error {
 		f.skipReports.Store(path, report)
 		err = f.readCSV(text, selection, report, checkAndVisit)
 	}
+	if err == nil {
+		err = text.checkAmbiguity()
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}

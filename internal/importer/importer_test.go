@@ -100,6 +100,23 @@ func TestWrongEncodingIsRefused(t *testing.T) {
 	}
 }
 
+func TestEncodingIsRefusedForFileThatIsValidUTF8(t *testing.T) {
+	// In one of the three alignments, a character spans two reads.
+	longText := strings.Repeat("\na,"+strings.Repeat("€", 1000), 100)
+	for _, test := range []struct {
+		content   string
+		isRefused bool
+	}{
+		{"Zürich", true}, {longText, true}, {"x" + longText, true}, {"xx" + longText, true},
+		{"Zurich", false}, {"Z\xfcrich", false}, {"é\nb,\xe9\n", false}, {"é\nb,\xc3", false},
+	} {
+		_, err := readRecords(writeFiles(t, Options{Encoding: "windows-1252"}, "a.csv", "key,value\na,x"+test.content))
+		if (err != nil) != test.isRefused || err != nil && !strings.Contains(err.Error(), "a.csv: the text is valid UTF-8") {
+			t.Errorf("%.20q has the error %v, expected a refusal: %t", test.content, err, test.isRefused)
+		}
+	}
+}
+
 func TestDuplicateNamesBothLines(t *testing.T) {
 	err := writeFiles(t, Options{}, "a.csv", "key,value\nb,1\na,2\nb,3\n").LocateDuplicate([]byte("b"))
 	if !strings.Contains(err.Error(), "a.csv: line 4: it has the same key as line 2 of") {

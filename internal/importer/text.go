@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
@@ -27,6 +29,32 @@ type textReader struct {
 	sourceEncoding string
 	// misreadMark is what the encoding of Options makes of a UTF-8 byte-order mark, or nil if that encoding is not used.
 	misreadMark []byte
+	// undecoded sees the file's bytes if the encoding of Options is used.
+	undecoded *utf8Validator
+}
+
+// utf8Validator is a writer that never fails.
+type utf8Validator struct {
+	validator              io.WriteCloser
+	hasNonASCII, isInvalid bool
+}
+
+func (v *utf8Validator) Write(data []byte) (int, error) {
+	if !v.isInvalid {
+		_, err := v.validator.Write(data)
+		v.isInvalid = err != nil
+		v.hasNonASCII = v.hasNonASCII || slices.ContainsFunc(data, func(b byte) bool { return b >= utf8.RuneSelf })
+	}
+	return len(data), nil
+}
+
+// checkAmbiguity rejects a completely read file that is also valid UTF-8, with other characters. It selects no encoding.
+func (r *textReader) checkAmbiguity() error {
+	if v := r.undecoded; v.hasNonASCII && !v.isInvalid && v.validator.Close() == nil {
+		return fmt.Errorf("the text is valid UTF-8, but --encoding would read it as %s; "+
+			"save the file as UTF-8 with a byte-order mark, or convert all files to UTF-8 and omit --encoding", r.sourceEncoding)
+	}
+	return nil
 }
 
 // newTextReader decodes input from encodingName, unless input starts with a byte-order mark.
@@ -40,6 +68,7 @@ func newTextReader(input io.Reader, encodingName string) (*textReader, error) {
 	}
 	buffered := bufio.NewReaderSize(input, readBufferBytes)
 	var misreadMark []byte
+	source, undecoded := io.Reader(buffered), &utf8Validator{validator: transform.NewWriter(io.Discard, encoding.UTF8Validator)}
 	switch start, _ := buffered.Peek(len(byteOrderMark)); {
 	case bytes.HasPrefix(start, []byte("\xff\xfe")) || bytes.HasPrefix(start, []byte("\xfe\xff")):
 		encodingName = "UTF-16"
@@ -47,9 +76,10 @@ func newTextReader(input io.Reader, encodingName string) (*textReader, error) {
 		textEncoding, encodingName = encoding.Nop, ""
 	case encodingName != "":
 		misreadMark, _ = textEncoding.NewDecoder().Bytes(byteOrderMark) // A decoder reports no invalid input.
+		source = io.TeeReader(buffered, undecoded)
 	}
-	decoded := transform.NewReader(buffered, unicode.BOMOverride(textEncoding.NewDecoder()))
-	return &textReader{bufio.NewReaderSize(decoded, maxRowBytes), encodingName, misreadMark}, nil
+	decoded := transform.NewReader(source, unicode.BOMOverride(textEncoding.NewDecoder()))
+	return &textReader{bufio.NewReaderSize(decoded, maxRowBytes), encodingName, misreadMark, undecoded}, nil
 }
 
 // checkDecoding rejects U+FFFD in decoded text, because a decoder substitutes it for invalid input without an error.
