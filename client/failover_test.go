@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/submission/submissiontest"
 	"pinegate.example/cordon/internal/transport/transporttest"
@@ -177,6 +178,28 @@ func TestNotExecutedIsUnknownAndResolves(t *testing.T) {
 		unknown.SentAt = unknown.SentAt.Add(-RetryWindow)
 		if _, err = client.Resolve(t.Context(), unknown); !errors.Is(err, ErrRetryWindow) || (Result{Err: err}).GetStatus() != StatusUnknown {
 			t.Errorf("got error %v after the retry window", err)
+		}
+	})
+}
+
+// A step of the clocks outdates every submission that was signed before it.
+func TestSubmissionThatOrderersRejectAsExpiredIsSignedAgain(t *testing.T) {
+	runSimulated(t, func(t *testing.T, c *simulatedCluster) {
+		rejectExpiriesBefore := func(limit time.Time) {
+			c.SetBehavior(func(orderer *submissiontest.Orderer, received *ledger.Submission) *wire.Message {
+				if received.Envelope.Expiry < limit.Unix() {
+					return submissiontest.RejectWith(wire.RejectionReason_REJECTION_REASON_EXPIRED)(orderer, received)
+				}
+				return submissiontest.AnswerCorrectly(orderer, received)
+			})
+		}
+		rejectExpiriesBefore(time.Now().Add(submissionLifetime + 3*time.Second))
+		require.Value(c.client.Submit(t.Context(), increment))
+		requireCounter(t, c.client, 1)
+
+		rejectExpiriesBefore(time.Now().Add(time.Hour))
+		if _, err := c.client.Submit(t.Context(), increment); !hasUnknownReason(err, ReasonExpired) {
+			t.Errorf("with a clock that stays wrong, the error is %v, expected the reason %s", err, ReasonExpired)
 		}
 	})
 }

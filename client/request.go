@@ -241,6 +241,19 @@ func (r *request) completeCalls(replies []submission.Receipt) {
 	}
 }
 
+// handleRejectedCalls ends the calls that f+1 orderers have rejected with reason. Like the executors' "expired", that of the
+// orderers concerns only one signature, which a step of the clocks can outdate.
+func (r *request) handleRejectedCalls(reason Reason) {
+	if reason != ReasonExpired || r.notExecutedCount >= maxNotExecutedCount {
+		abandonCalls(r.calls, nil)
+		return
+	}
+	retry := r.renew(r.calls)
+	retry.readyAt = time.Now().Add(computeBackoff(r.notExecutedCount))
+	retry.notExecutedCount++
+	r.route.addRetry(retry)
+}
+
 // retryImmediately queues calls of r in as few submissions as their reservations allow.
 func (r *request) retryImmediately(calls []*call) {
 	for len(calls) > 0 {

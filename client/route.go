@@ -271,7 +271,7 @@ func (t *route) handleRejection(from *link, rejection *wire.Rejection) {
 	case ReasonMalformed, ReasonWrongCluster, ReasonUnknownCollection, ReasonExpired, ReasonDependencyClosed:
 		if r.permanentlyRejectedBy |= from.bit; r.permanentlyRejectedBy.countMembers() > t.cluster.faultBound {
 			t.removeRequest(r)
-			t.workers.post(func() { abandonCalls(r.calls, nil) })
+			t.workers.post(func() { r.handleRejectedCalls(reason) })
 			return
 		}
 	}
