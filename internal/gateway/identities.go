@@ -194,7 +194,7 @@ func (g *gateway) addCallers(next, previous *identitySet) (err error) {
 	if v := previous.oidc; v != nil && hasSameProfile && reflect.DeepEqual(v.file.oidc, file.oidc) && reflect.DeepEqual(v.file.roles, file.roles) {
 		next.oidc = v
 	} else if file.oidc != nil {
-		next.oidc = newOIDCVerifier(file, newCaller(client.User{}))
+		next.oidc = newOIDCVerifier(file, newCaller(client.User{}), previous.oidc)
 	}
 	return nil
 }

@@ -31,9 +31,14 @@ type oidcVerifier struct {
 	provider *providerKeys
 }
 
-func newOIDCVerifier(file *usersFile, owner *caller) *oidcVerifier {
+// newOIDCVerifier takes the verifier that it replaces, or nil.
+func newOIDCVerifier(file *usersFile, owner *caller, previous *oidcVerifier) *oidcVerifier {
+	var previousKeys *providerKeys
+	if previous != nil {
+		previousKeys = previous.provider
+	}
 	callers, _ := lru.New[tokenDigest, *caller](maxCachedTokens) // New fails only for a size below 1.
-	return &oidcVerifier{file: file, owner: owner, callers: callers, provider: startProviderKeys(owner.revoked, file.oidc)}
+	return &oidcVerifier{file: file, owner: owner, callers: callers, provider: startProviderKeys(owner.revoked, file.oidc, previousKeys)}
 }
 
 // verifyToken checks the signature, the issuer, the audience and the validity period of token, which has digest.

@@ -83,7 +83,7 @@ func runWithProvider(t *testing.T, test func(t *testing.T, provider *testProvide
 		g := newGateway(t.Context(), time.Minute)
 		provider.gateway = g
 		file := &usersFile{oidc: &oidcSettings{issuer: testIssuer, audience: "cordon", nameClaim: "sub"}}
-		g.identities.Store(&identitySet{oidc: newOIDCVerifier(file, &caller{openedProfile: profile, ledger: profile.ledger, revoked: t.Context()})})
+		g.identities.Store(&identitySet{oidc: newOIDCVerifier(file, &caller{openedProfile: profile, ledger: profile.ledger, revoked: t.Context()}, nil)})
 		test(t, provider, func(token string, expected int) *caller {
 			t.Helper()
 			request, status := httptest.NewRequest(http.MethodGet, "http://localhost/", nil), http.StatusOK
@@ -134,6 +134,36 @@ func TestProviderOutageCannotHideAWithdrawal(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		requireStatus(token, http.StatusOK)
 	})
+}
+
+func TestReloadKeepsProviderKeysForTheirRemainingTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		keyIDs      *string
+		finalStatus int
+	}{"outage": {nil, http.StatusServiceUnavailable}, "withdrawal": {new("b"), http.StatusUnauthorized}} {
+		t.Run(name, func(t *testing.T) {
+			runWithProvider(t, func(t *testing.T, provider *testProvider, requireStatus func(string, int) *caller) {
+				provider.keyIDs.Store(new("a"))
+				token, g := signTestToken('a', 0), provider.gateway
+				requireStatus(token, http.StatusOK)
+				provider.keyIDs.Store(test.keyIDs)
+				for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += keyRefreshInterval / 2 {
+					// An identity set without a profile makes each reload replace the verifier, as a renewed profile does.
+					previous := &identitySet{oidc: g.identities.Load().oidc}
+					next := &identitySet{openedProfile: previous.oidc.owner.openedProfile, usersFile: previous.oidc.file}
+					require.NoError(t, g.addCallers(next, previous))
+					if g.identities.Store(next); elapsed > 0 {
+						retireIdentities(previous, next, 0)
+					}
+					if test.keyIDs == nil && elapsed < maxKeyAge {
+						requireStatus(token, http.StatusOK)
+					}
+					time.Sleep(keyRefreshInterval / 2)
+				}
+				requireStatus(token, test.finalStatus)
+			})
+		})
+	}
 }
 
 func TestGatewayFollowsMovedProviderKeys(t *testing.T) {

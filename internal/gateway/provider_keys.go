@@ -58,33 +58,50 @@ type providerKeys struct {
 	settings *oidcSettings
 	// keys is indexed by each key's JSON and its verifier's algorithms. The map is immutable.
 	keys atomic.Pointer[map[string]*providerKey]
+	// confirmed is the result of the last successful fetch. A reload reads it without the mutex, which a fetch holds.
+	confirmed atomic.Pointer[confirmedKeys]
 
 	mutex    sync.Mutex
 	metadata providerMetadata
 	// fetchCount counts the started fetches.
-	fetchCount            atomic.Uint64
-	confirmedAt, failedAt time.Time
-	fetchErr              error
+	fetchCount atomic.Uint64
+	failedAt   time.Time
+	fetchErr   error
 }
+
+// confirmedKeys is what the provider has published at confirmedAt.
+type confirmedKeys struct {
+	publicKeys  []crypto.PublicKey
+	algorithms  []string
+	confirmedAt time.Time
+}
+
+func (c *confirmedKeys) isFresh() bool { return c != nil && time.Since(c.confirmedAt) < maxKeyAge }
 
 type providerMetadata struct {
 	KeysURL    string   `json:"jwks_uri"`
 	Algorithms []string `json:"id_token_signing_alg_values_supported"`
 }
 
-// startProviderKeys refreshes the keys until ctx ends.
-func startProviderKeys(ctx context.Context, settings *oidcSettings) *providerKeys {
+// startProviderKeys refreshes the keys until ctx ends. It starts with the fresh keys of previous, which may be nil.
+func startProviderKeys(ctx context.Context, settings *oidcSettings, previous *providerKeys) *providerKeys {
 	p := &providerKeys{ctx: ctx, settings: settings}
 	p.keys.Store(&map[string]*providerKey{})
+	if previous != nil && previous.settings.issuer == settings.issuer {
+		if confirmed := previous.confirmed.Load(); confirmed.isFresh() {
+			p.confirmed.Store(confirmed)
+			p.replaceKeys(confirmed)
+		}
+	}
 	go func() {
-		for ticks := time.Tick(keyRefreshInterval); ; {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticks:
-			}
+		// The first refresh is immediate, so that reloads cannot postpone it.
+		for ticks := time.Tick(keyRefreshInterval); ctx.Err() == nil; {
 			if len(*p.keys.Load()) > 0 {
 				_ = p.refreshKeys() // A request that finds no key reports the error.
+			}
+			select {
+			case <-ctx.Done():
+			case <-ticks:
 			}
 		}
 	}()
@@ -100,14 +117,14 @@ func (p *providerKeys) refreshKeys() error {
 		return p.fetchErr
 	}
 	p.fetchCount.Add(1)
-	startedAt := time.Now()
-	var published []crypto.PublicKey
-	if published, p.fetchErr = p.fetchKeys(); p.fetchErr == nil {
-		p.confirmedAt = startedAt
-	} else if p.failedAt = time.Now(); time.Since(p.confirmedAt) < maxKeyAge {
+	fetched := &confirmedKeys{confirmedAt: time.Now()}
+	if fetched.publicKeys, p.fetchErr = p.fetchKeys(); p.fetchErr == nil {
+		fetched.algorithms = p.metadata.Algorithms
+		p.confirmed.Store(fetched)
+	} else if p.failedAt = time.Now(); p.confirmed.Load().isFresh() {
 		return p.fetchErr
 	}
-	p.replaceKeys(published)
+	p.replaceKeys(fetched)
 	return p.fetchErr
 }
 
@@ -158,12 +175,12 @@ func fetchJSON(ctx context.Context, providerClient *http.Client, url string, tar
 }
 
 // replaceKeys keeps each providerKey that is still published, so that its callers' streams continue.
-func (p *providerKeys) replaceKeys(published []crypto.PublicKey) {
+func (p *providerKeys) replaceKeys(published *confirmedKeys) {
 	previous, next := *p.keys.Load(), map[string]*providerKey{}
-	config := &oidc.Config{ClientID: p.settings.audience, SupportedSigningAlgs: p.metadata.Algorithms}
-	for _, publicKey := range published {
+	config := &oidc.Config{ClientID: p.settings.audience, SupportedSigningAlgs: published.algorithms}
+	for _, publicKey := range published.publicKeys {
 		encoded, _ := jose.JSONWebKey{Key: publicKey}.MarshalJSON() // The library encodes every key that it has decoded.
-		identity := fmt.Sprint(string(encoded), slices.Sorted(slices.Values(p.metadata.Algorithms)))
+		identity := fmt.Sprint(string(encoded), slices.Sorted(slices.Values(published.algorithms)))
 		key := cmp.Or(next[identity], previous[identity])
 		if key == nil {
 			key = &providerKey{verifier: oidc.NewVerifier(p.settings.issuer, &oidc.StaticKeySet{PublicKeys: []crypto.PublicKey{publicKey}}, config)}
