@@ -20,6 +20,7 @@ const (
 	promiseAtMostOnce    = "at most once"
 	promiseResolved      = "unknown resolves"
 	promiseNotSent       = "invalid is not sent"
+	promiseHTTPStatus    = "HTTP status of the outcome"
 	promiseAuthorization = "authorization"
 	promiseCompleteID    = "complete ID"
 	promiseMonotonic     = "monotonic dependencies"
@@ -102,6 +103,9 @@ func (c *checker) addViolation(promise, format string, arguments ...any) {
 
 func (c *checker) checkOutcome(each *call) {
 	r := each.Request
+	if each.UndocumentedAnswer != "" {
+		c.addViolation(promiseHTTPStatus, "%s has the %s", each, each.UndocumentedAnswer)
+	}
 	if !r.isSendable(c.layout) && each.Status != client.StatusNotSent && each.Reason != reasonNoResponse {
 		c.addViolation(promiseNotSent, "%s", each)
 	}

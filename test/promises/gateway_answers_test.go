@@ -39,3 +39,24 @@ func TestPrunedReceiptFromGatewayIsUnknownOutcome(t *testing.T) {
 		t.Errorf("the outcome is %s with the reason %q, expected unknown and history_pruned", a.Status, a.Reason)
 	}
 }
+
+func TestOutcomeFromGatewayMustMatchItsHTTPStatus(t *testing.T) {
+	for _, test := range []struct {
+		httpStatus   int
+		status       client.Status
+		isDocumented bool
+	}{
+		{http.StatusForbidden, client.StatusUnknown, true}, {http.StatusForbidden, client.StatusNotSent, true},
+		{http.StatusInternalServerError, client.StatusUnknown, true}, {http.StatusInternalServerError, client.StatusApplied, false},
+		{http.StatusBadRequest, client.StatusUnknown, false}, {http.StatusBadGateway, client.StatusNotSent, false},
+	} {
+		s := startMockGateway(t, func(writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader(test.httpStatus)
+			_, _ = fmt.Fprintf(writer, `{"outcome":{"status":%q}}`, test.status)
+		})
+		a := attempt{call: &call{Request: &request{Collection: "all"}}, session: s}
+		if a.postTransaction(t.Context()); a.Status != test.status || (a.UndocumentedAnswer == "") != test.isDocumented {
+			t.Errorf("the outcome is %s with the complaint %q, expected %+v", a.Status, a.UndocumentedAnswer, test)
+		}
+	}
+}

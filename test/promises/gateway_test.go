@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -133,7 +134,28 @@ func encodeOperations(r *request) []byte {
 	return body
 }
 
-// postTransaction derives the status from the HTTP status alone, by the table in docs/gateway.md.
+// listDocumentedOutcomes is the table in docs/gateway.md.
+func listDocumentedOutcomes(httpStatus int, problemCode string) []client.Status {
+	switch httpStatus {
+	case http.StatusOK:
+		return []client.Status{client.StatusApplied}
+	case http.StatusConflict:
+		return []client.Status{cmp.Or(map[string]client.Status{"message_rejected": client.StatusApplied}[problemCode], client.StatusRefused)}
+	case http.StatusBadRequest, http.StatusUnauthorized, http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusRequestEntityTooLarge,
+		http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		return []client.Status{client.StatusNotSent}
+	case http.StatusForbidden, http.StatusInternalServerError:
+		return []client.Status{client.StatusNotSent, client.StatusUnknown}
+	case http.StatusUnprocessableEntity:
+		return []client.Status{client.StatusUnknown}
+	case http.StatusGatewayTimeout:
+		return []client.Status{cmp.Or(map[string]client.Status{"message_pending": client.StatusApplied}[problemCode], client.StatusUnknown)}
+	default:
+		return nil
+	}
+}
+
+// postTransaction takes the status from the body, and records an HTTP status that does not stand for it.
 func (a *attempt) postTransaction(ctx context.Context) {
 	a.Status, a.Reason = client.StatusUnknown, reasonNoResponse
 	path := a.Request.Collection + "/transactions?disclose=result,position"
@@ -157,10 +179,10 @@ func (a *attempt) postTransaction(ctx context.Context) {
 	converted := problem.Outcome.convertItem(queryOutcome, "")
 	a.result, a.Position, a.receiptFile = converted.result, converted.Position, problem.Outcome.Receipt
 	a.Dependencies = a.session.credential.selectCheckedEntries(converted.Dependencies)
-	a.Status = cmp.Or(map[int]client.Status{
-		http.StatusOK: client.StatusApplied, http.StatusConflict: client.StatusRefused,
-		http.StatusGatewayTimeout: client.StatusUnknown, http.StatusUnprocessableEntity: client.StatusUnknown,
-	}[response.StatusCode], client.StatusNotSent)
+	// A request that is refused before it reaches its route has no outcome.
+	if a.Status = cmp.Or(a.Status, client.StatusNotSent); !slices.Contains(listDocumentedOutcomes(response.StatusCode, problem.Code), a.Status) {
+		a.UndocumentedAnswer = fmt.Sprintf("HTTP status %d with the outcome %q", response.StatusCode, a.Status)
+	}
 }
 
 // openQuery returns the body of a successful response.

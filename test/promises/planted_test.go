@@ -94,6 +94,7 @@ func TestCheckerDetectsPlantedViolations(t *testing.T) {
 		{"second execution", promiseAtMostOnce, func(r namedCalls) { r["retry"].Position = 3 }},
 		{"refusal of an applied retry", promiseAtMostOnce, func(r namedCalls) { r["retry"].result = r["refusal"].result }},
 		{"unresolved", promiseResolved, func(r namedCalls) { r["delete"].Status = client.StatusUnknown }},
+		{"HTTP status contradicts the outcome", promiseHTTPStatus, func(r namedCalls) { r["unsent"].UndocumentedAnswer = "HTTP status 504" }},
 		{"read of a non-dependency is sent", promiseNotSent, func(r namedCalls) { r["unsent"].Status = client.StatusUnknown }},
 		{"read-only write", promiseAuthorization, func(r namedCalls) { r["first"].Request.Credential = r["forbidden"].Request.Credential }},
 		{"expired credential", promiseAuthorization, func(r namedCalls) { r["read"].Request.Credential = &credential{IsExpired: true} }},

@@ -214,6 +214,8 @@ type call struct {
 	ClientKey []byte `json:",omitempty"`
 	// ProblemCode is the code in a gateway's error response.
 	ProblemCode string `json:",omitempty"`
+	// UndocumentedAnswer is set if a gateway's HTTP status does not stand for the outcome in its body.
+	UndocumentedAnswer string `json:",omitempty"`
 }
 
 func (c *call) hasReceipt() bool {
