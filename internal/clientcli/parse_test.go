@@ -21,3 +21,15 @@ func FuzzParseOperations(f *testing.F) {
 		}
 	})
 }
+
+// A condition must not reduce a value that names its collection to a bare number.
+func TestConditionRefusesPositionThatNamesACollection(t *testing.T) {
+	for _, id := range []string{"other:4", "other:4[own:2]"} {
+		if _, err := ParseOperations([]string{"require-unchanged-since", "key", id}); err == nil {
+			t.Errorf("the command accepts the position %q", id)
+		}
+		if _, err := clientjson.DecodeOperations([]byte(`[{"op":"require-unchanged-since","key":"key","position":"` + id + `"}]`)); err == nil {
+			t.Errorf("JSON accepts the position %q", id)
+		}
+	}
+}
