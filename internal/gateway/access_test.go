@@ -189,6 +189,33 @@ func TestRoleThatTheProfileLacksDelaysNoWithdrawal(t *testing.T) {
 	}
 }
 
+func TestWithdrawnTokenStaysInvalidAfterFailedReloads(t *testing.T) {
+	const unknownRole = "roles: {nurse: {read: ['*:lot/']}}, "
+	for name, withdraw := range map[string]func(*reloadFixture){
+		"deleted directory": func(f *reloadFixture) { require.NoError(t, os.RemoveAll(f.getPath("tokens"))) },
+		"invalid new file": func(f *reloadFixture) {
+			f.writeFile("invalid.token", "{")
+			f.writeFile("users.yaml", "users: {ana: {roles: [], token_file: invalid.token}}")
+		},
+		"removal beside an unknown role":  func(f *reloadFixture) { f.writeFile("users.yaml", "{"+unknownRole+"users: {ben: {roles: []}}}") },
+		"new file beside an unknown role": func(f *reloadFixture) { f.writeFile("users.yaml", "{"+unknownRole+"users: {ana: {roles: []}}}") },
+	} {
+		f := newReloadFixture(t)
+		require.NoError(t, os.Mkdir(f.getPath("tokens"), 0o700))
+		f.writeFile("users.yaml", "users: {ana: {roles: [], token_file: tokens/ana.token}}")
+		require.NoError(t, f.reloaders[0].reload())
+		withdrawn := f.readAuthorization("tokens/ana")
+		withdraw(f)
+		for _, step := range []string{"the withdrawal", "a later syntax error"} {
+			err := f.reloaders[0].reload()
+			if _, denial := f.authenticateToken(t.Context(), withdrawn); denial == nil || err == nil {
+				t.Errorf("%s: after %s, the reload has the error %v, and the token the problem %v", name, step, err, denial)
+			}
+			f.writeFile("users.yaml", "{")
+		}
+	}
+}
+
 func TestSharedTokenIsRefusedAndDelaysNoWithdrawal(t *testing.T) {
 	f := newReloadFixture(t)
 	withdrawn, shared := f.readAuthorization("ana"), f.readAuthorization("gateway")

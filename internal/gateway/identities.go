@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"reflect"
 	"slices"
 	"time"
@@ -66,7 +67,8 @@ func (g *gateway) loadIdentities(options *Options, watch watchFunc) error {
 		retireIdentities(next, previous, 0)
 		fileErr = errors.Join(fileErr, fmt.Errorf("--users %s: %w", options.UsersPath, err))
 		// Either the users file or the profile may be the wrong one. A removed user or token is withdrawn in both cases.
-		next = &identitySet{openedProfile: previous.openedProfile, usersFile: previous.usersFile, digestsByUser: next.digestsByUser, callers: map[tokenDigest]*caller{}}
+		file := previous.usersFile.applyWithdrawals(next.usersFile)
+		next = &identitySet{openedProfile: previous.openedProfile, usersFile: file, digestsByUser: next.digestsByUser, callers: map[tokenDigest]*caller{}}
 		if previous.openedProfile == nil || g.addCallers(next, previous) != nil {
 			retireIdentities(next, previous, 0)
 			return fileErr
@@ -86,7 +88,10 @@ func (s *identitySet) loadUsers(options *Options, previous *identitySet, watch w
 		isKnown := tokenErr == nil
 		if !isKnown {
 			err = errors.Join(err, fmt.Errorf("%s: %w", subject, tokenErr))
-			digest, isKnown = previous.digestsByUser[name]
+			// Only an invalid file keeps its token. A deleted one withdraws it, also if no replacement can be created.
+			if _, statErr := os.Stat(path); statErr == nil && (name == "" || previous.usersFile.findTokenPath(name) == path) {
+				digest, isKnown = previous.digestsByUser[name]
+			}
 		}
 		if otherName, isTaken := nameByDigest[digest]; isKnown && isTaken {
 			// Either file could be the wrong one, so the token is valid for neither.
@@ -108,6 +113,28 @@ func (s *identitySet) loadUsers(options *Options, previous *identitySet, watch w
 		loadToken(user.name, user.tokenPath, fmt.Sprintf("token of user %q", user.name))
 	}
 	return err
+}
+
+// findTokenPath returns "" unless f has a user with name.
+func (f *usersFile) findTokenPath(name string) string {
+	for _, user := range f.users {
+		if user.name == name {
+			return user.tokenPath
+		}
+	}
+	return ""
+}
+
+// applyWithdrawals returns a copy of f without the users and the token files that later no longer has.
+func (f *usersFile) applyWithdrawals(later *usersFile) *usersFile {
+	remaining := *f
+	remaining.users = nil
+	for _, user := range f.users {
+		if user.tokenPath = later.findTokenPath(user.name); user.tokenPath != "" {
+			remaining.users = append(remaining.users, user)
+		}
+	}
+	return &remaining
 }
 
 // loadProfile sets s.openedProfile, to that of previous if the file is invalid.
