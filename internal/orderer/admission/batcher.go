@@ -23,6 +23,8 @@ const maxOpenBatchCount = 64
 type pendingBatch struct {
 	submissions []*ledger.Submission
 	waiters     []*waiter
+	// rejectedByID has the latest waiter of each submission that was rejected during a stall, after which the batch may still be ordered.
+	rejectedByID map[ledger.SubmissionID]*waiter
 	// minimums are those of the first submission. All others name the same collections, and agree on allowsStaleReads.
 	minimums         []*wire.MinimumPosition
 	allowsStaleReads bool

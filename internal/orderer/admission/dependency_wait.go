@@ -78,8 +78,29 @@ func (in *Intake) recheckDeferred() {
 	in.unorderedReads = slices.DeleteFunc(in.unorderedReads, func(batch *pendingBatch) bool {
 		remaining, isStalled := in.findStallTimeout(batch.submissions[0])
 		if isStalled && remaining == 0 {
+			batch.rememberWaiters()
 			in.rejectBatch(batch, wire.RejectionReason_REJECTION_REASON_MINIMUM_NOT_REACHED)
 		}
 		return batch.waiters == nil
 	})
+}
+
+func (b *pendingBatch) rememberWaiters() {
+	if b.rejectedByID == nil {
+		b.rejectedByID = map[ledger.SubmissionID]*waiter{}
+	}
+	for _, each := range b.waiters {
+		b.rejectedByID[each.id] = each
+	}
+}
+
+// restoreWaiter makes the client that a stall has rejected await the replies to a submission of the delivered batch.
+// A client repeats a submission only until it signs a new one, whose reads would wait for the whole lag again.
+func (in *Intake) restoreWaiter(batch *pendingBatch, id ledger.SubmissionID) {
+	if rejected := batch.rejectedByID[id]; rejected != nil {
+		restored := *rejected
+		restored.isRemoved = false
+		in.waiters.add(&restored)
+		batch.waiters = append(batch.waiters, &restored)
+	}
 }

@@ -22,6 +22,38 @@ func (l *stalledLog) FindStall(ledger.CollectionID, int, bool) (time.Time, bool)
 	return l.stalledAt, true
 }
 
+// orderingLog keeps the callback of the last batch.
+type orderingLog struct {
+	stalledLog
+	onDelivered func(height uint64)
+}
+
+func (l *orderingLog) SubmitBatch(_ []*ledger.Submission, onDelivered func(uint64)) {
+	l.onDelivered = onDelivered
+}
+
+func TestReadThatIsOrderedAfterItsStallIsAnswered(t *testing.T) {
+	for height, expectedCount := range []int{0, 1} {
+		parameters, self := ledger.Parameters{ShardCount: 1}, ledger.ClusterID{Company: 1}.Orderer(0)
+		env := fetchtest.AddNode(simnet.New(1, parameters), parameters, self).Env
+		log := &orderingLog{stalledLog: stalledLog{stalledAt: env.Now().Add(-MinimumTimeout)}}
+		in := NewIntake(env, Config{Self: self, Collection: &ledger.Collection{}}, log, 0)
+		read := &ledger.Submission{Envelope: wire.Envelope{Minimums: []*wire.MinimumPosition{{Collection: 1}}}}
+		admitted := &waiter{client: self, id: ledger.SubmissionID{1}, usage: usage{1, 1}}
+		in.waiters.add(admitted)
+		in.submitIfVerified(&pendingBatch{
+			submissions: []*ledger.Submission{read}, waiters: []*waiter{admitted}, minimums: read.Envelope.Minimums, verdicts: []bool{true}, isClosed: true,
+		})
+		if in.recheckDeferred(); in.HasWaiters() {
+			t.Fatal("the stalled read still counts towards its client's quota")
+		}
+		log.onDelivered(uint64(height))
+		if clients := in.RemoveWaiters(admitted.id, 1); len(clients) != expectedCount || in.waiters.totalUsage != (usage{}) {
+			t.Errorf("at height %d, the replies go to %v, expected %d clients, and the usage is %v", height, clients, expectedCount, in.waiters.totalUsage)
+		}
+	}
+}
+
 func TestAnnouncementsRecheckDeferredSubmissionsAtBoundedRate(t *testing.T) {
 	const announcementCount, maxCheckCount = 400, 12_000
 	for submissionCount, minPassCount := range map[int]int{4: announcementCount, 1000: 5} {

@@ -222,7 +222,9 @@ func (in *Intake) submitIfVerified(batch *pendingBatch) {
 		}
 		in.log.SubmitBatch(submissions, func(height uint64) {
 			for _, each := range admitted {
-				delete(in.unorderedBatchByID, each.id)
+				if delete(in.unorderedBatchByID, each.id); height > 0 {
+					in.restoreWaiter(batch, each.id)
+				}
 			}
 			in.finishBatch(batch, height)
 		})
