@@ -212,3 +212,14 @@ A model that had not written it read `TestLostPartRequestsMakeTransferSkipNoNeed
 
 `TestFaultyPeerMakesTransferSkipNoNeededVersion` replaces an expected failure, which required the transfer to end while the only honest peer was down. Only a transfer that skips the needed versions can do that.
 That peer now returns after a minute. The test then requires the transfer and the same receipt, also with two shards. It fails without the fix.
+
+## Receipts that a base keeps
+
+Format 4 now returns a receipt without erasable data after the retention has passed it. Tests that expected `history_pruned` for such a receipt changed:
+
+| Test | Change |
+|---|---|
+| `TestRetryOfPrunedOutcomeIsUnknown`, `TestPrunedRetryLearnsItsStatusAfterDependencyHasClosed` | The call that returned nothing now has an `add` beside it. The expected results are unchanged |
+| `TestRetryAfterShortRetentionLearnsItsStatus` | Likewise. Its failed condition moved to `TestReceiptWithoutErasableDataOutlastsShortRetention`, and it gained an event, a return value and a refusal's message |
+| `TestOperationsPurge` | The retry of the purged `put` must get its first ID, instead of `history_pruned` |
+| The expected failure of a retry without a receipt | Its transaction returned a value, which is now the asserted boundary |
