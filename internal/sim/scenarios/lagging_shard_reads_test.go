@@ -292,7 +292,7 @@ func TestKnownBugLongLagStarvesReads(t *testing.T) {
 // The writes exceed the window of the lagging shard, which then gets one window of blocks per minute, so that its lag grows.
 // Between two windows, its origins reject the read as stalled. No other shard reads.
 // See journal/bugs/coupled-progress/lagging-shard-starves-reads.md.
-func TestKnownBugGrowingLagStarvesLoneRead(t *testing.T) {
+func TestLoneReadIsAnsweredUnderGrowingLag(t *testing.T) {
 	t.Parallel()
 	const delay = 60 * time.Second
 	topology := sim.NewTopology(3, 0, 0, 0, "a+b", "a")
@@ -309,9 +309,6 @@ func TestKnownBugGrowingLagStarvesLoneRead(t *testing.T) {
 	l.runFor(30 * time.Second)
 	s.requireTrue(l.measureLag() > initialLag, "the lag is %v, expected more than %v", l.measureLag(), initialLag)
 	require.NoError(t, l.checkWriteLatency(1, private, l.lagging.Shard, maxFaultFreeLatency))
-	var violation error
-	if read.Receipt == nil {
-		violation = fmt.Errorf("a read has no receipt 30 s after its shard has executed block %d, at a lag of %v", freshHeight, l.measureLag())
-	}
-	require.ExpectFailure(t, violation, "has no receipt")
+	s.requireTrue(read.Receipt != nil, "a read has no receipt 30 s after its shard has executed block %d, at a lag of %v", freshHeight, l.measureLag())
+	l.requireReadIsFresh(read)
 }

@@ -90,6 +90,7 @@ The limit was in fact 30 s for the SDK, which [discarded later answers](../overl
 In the simulator, such a read is answered within 10 s after a lag of 70 s, and the shard's writes take no longer than without a fault.
 That test writes the dependency every 467 ms. At a delay of 60 s and a write every 100 ms, the follower's window of 512 blocks makes the lag grow, to 126 s in one run, and a read has no receipt after 210 s.
 The shard then gets one window per minute, and in between its origins reject the read as stalled. Of six reads at different times, with one orderer per cluster, three took 220 to 260 s and three had no receipt after 300 s.
+The origins had [forgotten the rejected client](../stalled-reads/brief-stall-drops-answer.md), which is fixed: such a read is now answered once its shard has the block, if its batch has not expired.
 
 **No fix exists for a transaction that also writes, at a lag L above a minute.** Three promises exclude each other:
 
@@ -102,4 +103,4 @@ Those that write would then expire by the first promise, and one lagging cluster
 
 **Not attempted.** A longer block interval would let a read-only batch outlive a longer lag in a busy collection, but would delay each write by over 300 ms, also when another read makes that useless.
 
-**Tests.** `TestReadWaitsForLagOfOverOneMinute`, `TestOnlyDependencyReadWithoutWriteOutlivesOneMinute`, `TestKnownBugLongLagStarvesReads` for the boundary, and `TestKnownBugGrowingLagStarvesLoneRead`.
+**Tests.** `TestReadWaitsForLagOfOverOneMinute`, `TestOnlyDependencyReadWithoutWriteOutlivesOneMinute`, `TestKnownBugLongLagStarvesReads` for the boundary, and `TestLoneReadIsAnsweredUnderGrowingLag`.

@@ -13,4 +13,4 @@ The SDK repeats a submission only for 30 s, and then signs a new one. After a la
 
 **Cost.** One entry for each submission of a stalled batch. At its delivery, a client may exceed its quota by those submissions.
 
-**Test.** `TestReadThatIsOrderedAfterItsStallIsAnswered`.
+**Tests.** `TestReadThatIsOrderedAfterItsStallIsAnswered`, and `TestLoneReadIsAnsweredUnderGrowingLag`, a former expected failure with the same cause.
