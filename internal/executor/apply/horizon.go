@@ -55,7 +55,7 @@ func (r *Run) advanceHorizon() {
 
 // IsPruned reports whether a block with rules and earliestPosition withholds the result of an outcome record or a fence.
 func IsPruned(record *wire.Outcome, earliestPosition uint64, rules *ledger.Rules) bool {
-	return record.Position != 0 && record.Position <= earliestPosition && !(rules.KeepsPrunedStatus && records.IsKeptWhole(record))
+	return record.Position != 0 && record.Position <= earliestPosition && (!rules.KeepsPrunedStatus || !records.IsKeptWhole(record))
 }
 
 // buildRepeatedAnswer returns the answer to the retry t, whose first execution has written record.

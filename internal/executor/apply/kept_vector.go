@@ -37,7 +37,7 @@ func (r *Run) addVectorRecord() {
 	}
 	var stamp wire.BlockStamp
 	expirySeconds := r.lastOutcomeExpirySeconds
-	switch delta, isLong := header.VectorDelta, r.state.directory.Parameters.IsLongVector(len(header.Dependencies)); {
+	switch delta, isLong := header.VectorDelta, r.state.directory.IsLongVector(len(header.Dependencies)); {
 	case isLong && (delta == nil || delta.BasePosition == header.FirstPosition):
 		stamp.DependencyPositions, expirySeconds = header.DependencyPositions, header.GetLogSeconds()+deltaBaseSeconds
 	case expirySeconds == 0:
