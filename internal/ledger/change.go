@@ -17,10 +17,11 @@ const maxChangeBytes = 2 << 10
 // Change is a well-formed configuration change. See docs/internals/epochs.md.
 type Change struct {
 	wire.Change
-	Encoded    []byte
-	membership *MembershipChange
-	retention  *wire.VersionRetention
-	addition   *Addition
+	Encoded       []byte
+	membership    *MembershipChange
+	retention     *wire.VersionRetention
+	addition      *Addition
+	splitEvidence *SplitEvidence
 	// isInRestart is set in the change of a restart's block.
 	isInRestart bool
 }
@@ -34,12 +35,13 @@ func ParseChange(encoded []byte) (*Change, error) {
 	if err := change.UnmarshalVTUnsafe(change.Encoded); err != nil {
 		return nil, fmt.Errorf("decode change: %w", err)
 	}
-	if err := cmp.Or(checkFormatVersion(change.FormatVersion), change.parseExtension(), change.parseVersionRetention()); err != nil {
+	if err := cmp.Or(checkFormatVersion(change.FormatVersion), change.parseExtension(), change.parseVersionRetention(), change.parseSplitEvidence()); err != nil {
 		return nil, fmt.Errorf("change: %w", err)
 	}
 	isRotation, kindCount := change.KeyEpoch != 0, 0
 	for _, isKind := range []bool{
 		isRotation || change.membership != nil, change.AddedDependency != 0, change.Seat != nil, change.IsFormatChange(), change.retention != nil,
+		change.splitEvidence != nil,
 	} {
 		if isKind {
 			kindCount++
@@ -52,7 +54,7 @@ func ParseChange(encoded []byte) (*Change, error) {
 		return nil, errors.New("change to format 2 is not a key rotation")
 	}
 	// A removal or a closure raises the format to the one that it names, without the approval of every member.
-	if change.GetFormat() > Format3 && !change.IsFormatChange() {
+	if change.GetFormat() > Format3 && !change.IsFormatChange() && change.splitEvidence == nil {
 		return nil, fmt.Errorf("only a format change may name format %d", change.GetFormat())
 	}
 	return change, nil
@@ -86,12 +88,15 @@ func (c *Change) ListApprovers(members []CompanyID) []CompanyID {
 		return c.membership.Approvers
 	case c.addition != nil:
 		return c.addition.Approvers
+	case c.splitEvidence != nil:
+		return nil // Voters verify the evidence instead.
 	default:
 		return members
 	}
 }
 
-// IsPending reports whether a descendant of parent may carry the change. Once false, it stays false.
+// IsPending reports whether a descendant of parent may carry the change. Once false, it stays false,
+// except for a split, which is offered again once the log has its format and its dependency.
 func (c *Change) IsPending(parent *Header) bool {
 	if c.retention != nil {
 		return c.retention.Revision > parent.VersionRetention.GetRevision()
@@ -108,6 +113,9 @@ func (c *Change) IsPending(parent *Header) bool {
 
 // IsApplicable reports whether a child of parent may carry the change.
 func (c *Change) IsApplicable(parent *Header) bool {
+	if c.splitEvidence != nil {
+		return c.splitEvidence.isApplicable(parent)
+	}
 	if c.membership != nil {
 		return c.membership.isApplicable(parent) && parent.GetFormat() >= Format2
 	}
@@ -150,7 +158,7 @@ func setConfiguration(fields *wire.Header, parent *Header, change *Change) {
 	fields.AddedDependencies, fields.KeyEpoch, fields.SeatVersions = parent.AddedDependencies, parent.KeyEpoch, parent.SeatVersions
 	fields.FormatVersion = parent.FormatVersion
 	switch {
-	case change == nil, change.retention != nil:
+	case change == nil, change.retention != nil, change.splitEvidence != nil:
 	case change.IsFormatChange():
 		fields.FormatVersion = change.FormatVersion
 	case change.addition != nil:

@@ -145,7 +145,7 @@ func decodeHeader(collection *Collection, encoded []byte) (_ *Header, err error)
 func (p Parameters) ParseHeader(collection *Collection, encoded []byte) (*Header, error) {
 	// A join block has the seat of each member, and every later block an entry for each added one.
 	memberBytes := 160 + 34*p.OrdererCount()
-	changeBytes := maxChangeBytes + memberBytes*collection.countKnownSeatOwners()
+	changeBytes := maxChangeBytes + memberBytes*collection.countKnownSeatOwners() + computeMaxSplitBytes(maxDependencySplitCount, collection.countKnownSeatOwners())
 	computeLimit := func(vectorLength int) int { return 256 + 64*(p.ShardCount+1) + 28*vectorLength + changeBytes }
 	if limit := computeLimit(MaxVectorLength) + MaxRestartCount*maxRestartBytes; len(encoded) > limit {
 		return nil, fmt.Errorf("header of %d bytes exceeds %d", len(encoded), limit)
@@ -157,7 +157,7 @@ func (p Parameters) ParseHeader(collection *Collection, encoded []byte) (*Header
 	if header.GetLastAddedMember() == nil {
 		memberBytes = 96
 	}
-	changeBytes = maxChangeBytes + memberBytes*header.countSeatOwners()
+	changeBytes = maxChangeBytes + memberBytes*header.countSeatOwners() + computeMaxSplitBytes(len(header.Membership.GetDependencySplits()), header.countSeatOwners())
 	switch {
 	case len(encoded) > computeLimit(max(collection.getMaxMinimumCount(), header.countEncodedEntries()))+len(header.Restarts)*maxRestartBytes:
 		return nil, fmt.Errorf("header of %d bytes exceeds the limit for its dependencies", len(encoded))

@@ -7,6 +7,9 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
+// MinOmittingQuorum is the size of the smallest quorum that omits a member.
+const MinOmittingQuorum = 3
+
 // MembershipChange is a well-formed wire.MembershipChange. See docs/internals/membership.md, "Changes of membership".
 type MembershipChange struct {
 	// Approvers is ascending, and not empty.
@@ -116,14 +119,19 @@ func (m *MembershipChange) isApplicable(parent *Header) bool {
 
 // deriveMembership returns the Membership of a child of parent. change may be nil.
 func deriveMembership(parent *Header, change *Change) *wire.Membership {
-	m, addition := change.GetMembership(), change.GetAddition()
+	m, addition, evidence := change.GetMembership(), change.GetAddition(), change.GetSplitEvidence()
 	endsJoining := change != nil && change.Seat != nil && parent.IsJoining(CompanyID(change.Seat.Company))
-	if m == nil && addition == nil && !endsJoining {
+	if m == nil && addition == nil && evidence == nil && !endsJoining {
 		return parent.Membership
 	}
-	derived := &wire.Membership{RemovedMembers: parent.Membership.GetRemovedMembers(), AddedMembers: parent.Membership.GetAddedMembers()}
+	derived := &wire.Membership{
+		RemovedMembers: parent.Membership.GetRemovedMembers(), AddedMembers: parent.Membership.GetAddedMembers(), DependencySplits: parent.Membership.GetDependencySplits(),
+	}
 	switch {
 	case endsJoining:
+	case evidence != nil:
+		derived.JoiningMember = parent.Membership.GetJoiningMember()
+		derived.DependencySplits = append(slices.Clip(derived.DependencySplits), evidence.buildSplit(parent))
 	case addition != nil:
 		if addition.StartsJoining(parent.GetRules()) {
 			derived.JoiningMember = addition.Seat.Company

@@ -83,7 +83,7 @@ func (a logAdapter) HoldsMinimum(id ledger.CollectionID, position uint64) bool {
 func (a logAdapter) IsReadableBy(members []ledger.CompanyID) bool { return a.log.isReadableBy(members) }
 
 func (a logAdapter) IsDependencyClosed(id ledger.CollectionID) bool {
-	return a.log.frontiers.IsClosedTo(id, a.log.committee.Members)
+	return a.log.frontiers.IsClosedToReader(id, a.log.history.delivered)
 }
 
 func (a logAdapter) GetReadGate() mempool.ReadGate { return a.log.readGate }

@@ -57,14 +57,14 @@ func (o *approvalOffer) isOfferable(change *ledger.Change) bool {
 		(log.history.committed.GetRules().AdoptsAfterRemoval || log.collection.IsFoundingSubsetOf(dependency))
 }
 
-// buildMessage returns nil if no approval is pending. An orderer that has lost its voting record offers
+// buildMessage returns nil if no approval or split is pending. An orderer that has lost its voting record offers
 // no seat, so a seat is ready only if 2f+1 of its orderers can vote. Fewer could never order a recovery batch.
 // The offer omits formats that a peer of version does not know, and changes of membership in which receiver has no part.
 // It is sent even if that leaves it empty: a link has no negotiated version until a message has made it connect,
 // and a voter keeps the offer of a withdrawn change until it gets another.
 func (o *approvalOffer) buildMessage(receiver ledger.NodeID, version wire.ProtocolVersion) *wire.Message {
-	pending := o.listPending()
-	if len(pending) == 0 {
+	pending, splits := o.listPending(), o.log.listOfferedSplits()
+	if len(pending)+len(splits) == 0 {
 		return nil
 	}
 	log, offer := o.log, &wire.ChangeApprovals{}
@@ -77,6 +77,11 @@ func (o *approvalOffer) buildMessage(receiver ledger.NodeID, version wire.Protoc
 		}
 		if (approval.Seat == nil || o.canOfferSeat()) && approval.GetFormat().GetWireVersion() <= version {
 			offer.Approvals = append(offer.Approvals, approval.Encode())
+		}
+	}
+	for _, split := range splits {
+		if len(offer.Approvals) < maxOfferedApprovals && split.GetFormat().GetWireVersion() <= version {
+			offer.Approvals = append(offer.Approvals, &wire.ChangeApproval{Change: split.Encoded, Company: uint32(log.self.Cluster().Company)})
 		}
 	}
 	return &wire.Message{Body: &wire.Message_Approvals{Approvals: offer}}

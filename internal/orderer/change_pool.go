@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -62,6 +63,7 @@ func (p *changePool) handleOffer(from ledger.NodeID, offer *wire.ChangeApprovals
 	if len(offer.GetApprovals()) > maxOfferedApprovals {
 		return fmt.Errorf("offer of %d approvals exceeds %d", len(offer.Approvals), maxOfferedApprovals)
 	}
+	splitCount := p.countSplits()
 	for _, offered := range p.changes {
 		delete(offered.senders, from)
 	}
@@ -74,7 +76,19 @@ func (p *changePool) handleOffer(from ledger.NodeID, offer *wire.ChangeApprovals
 		p.startMembershipChanges()
 		p.voter.replica.Advance()
 	}
+	if from != p.voter.log.self && p.countSplits() > splitCount {
+		p.voter.log.offer.restart()
+	}
 	return err
+}
+
+func (p *changePool) countSplits() (count int) {
+	for _, offered := range p.changes {
+		if offered.GetSplitEvidence() != nil {
+			count++
+		}
+	}
+	return count
 }
 
 func (p *changePool) startMembershipChanges() {
@@ -95,10 +109,20 @@ func (p *changePool) addApproval(from ledger.NodeID, encoded *wire.ChangeApprova
 		return errors.New("offered approval is of another company")
 	}
 	index, found := p.findChange(approval.Change)
-	if !found || len(approval.Signature) == 0 || !bytes.Equal(p.changes[index].signatures[approval.Company], approval.Signature) {
-		if err := log.directory.VerifyApproval(log.collection, approval); err != nil {
-			return err
+	switch evidence := approval.GetSplitEvidence(); {
+	case evidence == nil:
+		if !found || len(approval.Signature) == 0 || !bytes.Equal(p.changes[index].signatures[approval.Company], approval.Signature) {
+			err = log.directory.VerifyApproval(log.collection, approval)
 		}
+	case ledger.CollectionID(approval.Collection) != log.collection.ID || len(approval.Signature) > 0:
+		err = errors.New("offered split is for another collection, or has a signature")
+	case !log.isChangePending(approval.Change) || !log.canConfirmSplit(evidence):
+		return nil // The sender may know more of either log, and repeats its offer.
+	case !found:
+		err = log.verifySplit(evidence)
+	}
+	if err != nil {
+		return err
 	}
 	if !found {
 		added := &offeredChange{Change: approval.Change, signatures: map[ledger.CompanyID][]byte{}, senders: map[ledger.NodeID]bool{}}
@@ -120,7 +144,7 @@ func (p *changePool) update() {
 		return len(offered.senders) == 0 || !log.isChangePending(offered.Change)
 	})
 	for _, offered := range p.changes {
-		offered.isReady = offered.IsApplicable(log.history.committed) && len(p.listMissingApprovers(offered)) == 0 &&
+		offered.isReady = offered.IsApplicable(log.history.committed) && p.hasEnoughOffers(offered) &&
 			!log.exceedsEpochRate(offered.Change, log.env.Now()) && !log.awaitsDependentClosure(offered.GetMembership()) &&
 			(offered.AddedDependency == 0 || log.frontiers.CanGrowVector(log.history.committed))
 	}
@@ -129,6 +153,14 @@ func (p *changePool) update() {
 	} else {
 		p.timer.Stop()
 	}
+}
+
+// hasEnoughOffers requires a quorum of voters for a split, which has no approver.
+func (p *changePool) hasEnoughOffers(offered *offeredChange) bool {
+	if offered.GetSplitEvidence() != nil {
+		return p.voter.log.committee.ContainsQuorum(slices.Collect(maps.Keys(offered.senders))) // The result does not depend on the order.
+	}
+	return len(p.listMissingApprovers(offered)) == 0
 }
 
 // listMissingApprovers returns the approvers with a cluster in which fewer than 2f+1 orderers offer the change.

@@ -318,6 +318,7 @@ func (l *collectionLog) noteCommitted(block *consensus.Block) {
 	}
 	if block.Header.Change != nil || block.Header.EndsEpoch() {
 		l.updateBudgetMembers()
+		l.offerNewSplits()
 	}
 }
 

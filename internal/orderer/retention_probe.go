@@ -140,7 +140,7 @@ func (p *retentionProber) handleTick() {
 
 // canRead reports whether the log lists dependency, and may still raise its position of it.
 func (p *retentionProber) canRead(dependency *collectionLog) bool {
-	return slices.Contains(p.log.history.delivered.Dependencies, dependency.collection.ID) && dependency.isReadableBy(p.log.committee.Members)
+	return slices.Contains(p.log.history.delivered.Dependencies, dependency.collection.ID) && !(logAdapter{p.log}).IsDependencyClosed(dependency.collection.ID)
 }
 
 // listCheckpointTags returns those of this cluster's stable checkpoints in the dependencies that the log cannot read.

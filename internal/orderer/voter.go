@@ -203,6 +203,9 @@ func (v *voter) CheckBlock(block *consensus.Block, parent *ledger.Header, receiv
 	if v.log.collection.IsWithdrawn(header.Change) {
 		return consensus.ErrDeferred
 	}
+	if err := v.log.verifySplit(header.Change.GetSplitEvidence()); err != nil {
+		return err
+	}
 	if v.log.exceedsEpochRate(header.Change, time.Unix(0, header.TimestampNs)) {
 		return fmt.Errorf("the member has replaced its seat %d times within %s", maxSeatChangeCount, seatChangeWindow)
 	}

@@ -989,6 +989,52 @@ func (x *ChangeExtension) GetAddition() *Addition {
 	return nil
 }
 
+// SplitExtension decodes from the same bytes as a Change of format 4 or later. That change adds a DependencySplit, and has no approver.
+type SplitExtension struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The removal or the closure in the dependency.
+	Evidence      *SignedChange `protobuf:"bytes,21,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitExtension) Reset() {
+	*x = SplitExtension{}
+	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitExtension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitExtension) ProtoMessage() {}
+
+func (x *SplitExtension) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitExtension.ProtoReflect.Descriptor instead.
+func (*SplitExtension) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SplitExtension) GetEvidence() *SignedChange {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
+}
+
 // Addition adds a member. Its Change also rotates the key.
 type Addition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1001,7 +1047,7 @@ type Addition struct {
 
 func (x *Addition) Reset() {
 	*x = Addition{}
-	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	mi := &file_cordon_v1_config_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1059,7 @@ func (x *Addition) String() string {
 func (*Addition) ProtoMessage() {}
 
 func (x *Addition) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	mi := &file_cordon_v1_config_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1072,7 @@ func (x *Addition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addition.ProtoReflect.Descriptor instead.
 func (*Addition) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Addition) GetApprovers() []uint32 {
@@ -1056,7 +1102,7 @@ type MembershipChange struct {
 
 func (x *MembershipChange) Reset() {
 	*x = MembershipChange{}
-	mi := &file_cordon_v1_config_proto_msgTypes[14]
+	mi := &file_cordon_v1_config_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1114,7 @@ func (x *MembershipChange) String() string {
 func (*MembershipChange) ProtoMessage() {}
 
 func (x *MembershipChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[14]
+	mi := &file_cordon_v1_config_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1127,7 @@ func (x *MembershipChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipChange.ProtoReflect.Descriptor instead.
 func (*MembershipChange) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MembershipChange) GetApprovers() []uint32 {
@@ -1110,7 +1156,7 @@ type ChangeApproval struct {
 
 func (x *ChangeApproval) Reset() {
 	*x = ChangeApproval{}
-	mi := &file_cordon_v1_config_proto_msgTypes[15]
+	mi := &file_cordon_v1_config_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1168,7 @@ func (x *ChangeApproval) String() string {
 func (*ChangeApproval) ProtoMessage() {}
 
 func (x *ChangeApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[15]
+	mi := &file_cordon_v1_config_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1181,7 @@ func (x *ChangeApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeApproval.ProtoReflect.Descriptor instead.
 func (*ChangeApproval) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{15}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeApproval) GetChange() []byte {
@@ -1189,7 +1235,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_cordon_v1_config_proto_msgTypes[16]
+	mi := &file_cordon_v1_config_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1247,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[16]
+	mi := &file_cordon_v1_config_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1260,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{16}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Directory) GetParameters() *Parameters {
@@ -1313,7 +1359,7 @@ type LaterMember struct {
 
 func (x *LaterMember) Reset() {
 	*x = LaterMember{}
-	mi := &file_cordon_v1_config_proto_msgTypes[17]
+	mi := &file_cordon_v1_config_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1371,7 @@ func (x *LaterMember) String() string {
 func (*LaterMember) ProtoMessage() {}
 
 func (x *LaterMember) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[17]
+	mi := &file_cordon_v1_config_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1384,7 @@ func (x *LaterMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaterMember.ProtoReflect.Descriptor instead.
 func (*LaterMember) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{17}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LaterMember) GetCollection() uint64 {
@@ -1377,7 +1423,7 @@ type JoinPoint struct {
 
 func (x *JoinPoint) Reset() {
 	*x = JoinPoint{}
-	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	mi := &file_cordon_v1_config_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1435,7 @@ func (x *JoinPoint) String() string {
 func (*JoinPoint) ProtoMessage() {}
 
 func (x *JoinPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	mi := &file_cordon_v1_config_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1448,7 @@ func (x *JoinPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinPoint.ProtoReflect.Descriptor instead.
 func (*JoinPoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{18}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *JoinPoint) GetCollection() uint64 {
@@ -1447,7 +1493,7 @@ type LogRetention struct {
 
 func (x *LogRetention) Reset() {
 	*x = LogRetention{}
-	mi := &file_cordon_v1_config_proto_msgTypes[19]
+	mi := &file_cordon_v1_config_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1505,7 @@ func (x *LogRetention) String() string {
 func (*LogRetention) ProtoMessage() {}
 
 func (x *LogRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[19]
+	mi := &file_cordon_v1_config_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1518,7 @@ func (x *LogRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRetention.ProtoReflect.Descriptor instead.
 func (*LogRetention) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{19}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogRetention) GetCollection() uint64 {
@@ -1508,7 +1554,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_cordon_v1_config_proto_msgTypes[20]
+	mi := &file_cordon_v1_config_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1566,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[20]
+	mi := &file_cordon_v1_config_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1579,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{20}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Endpoint) GetNode() uint32 {
@@ -1561,7 +1607,7 @@ type TlsIdentity struct {
 
 func (x *TlsIdentity) Reset() {
 	*x = TlsIdentity{}
-	mi := &file_cordon_v1_config_proto_msgTypes[21]
+	mi := &file_cordon_v1_config_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1619,7 @@ func (x *TlsIdentity) String() string {
 func (*TlsIdentity) ProtoMessage() {}
 
 func (x *TlsIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[21]
+	mi := &file_cordon_v1_config_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1632,7 @@ func (x *TlsIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TlsIdentity.ProtoReflect.Descriptor instead.
 func (*TlsIdentity) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{21}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TlsIdentity) GetCertificate() []byte {
@@ -1620,7 +1666,7 @@ type CollectionSecret struct {
 
 func (x *CollectionSecret) Reset() {
 	*x = CollectionSecret{}
-	mi := &file_cordon_v1_config_proto_msgTypes[22]
+	mi := &file_cordon_v1_config_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1678,7 @@ func (x *CollectionSecret) String() string {
 func (*CollectionSecret) ProtoMessage() {}
 
 func (x *CollectionSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[22]
+	mi := &file_cordon_v1_config_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1691,7 @@ func (x *CollectionSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionSecret.ProtoReflect.Descriptor instead.
 func (*CollectionSecret) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{22}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CollectionSecret) GetCollection() uint64 {
@@ -1701,7 +1747,7 @@ type KeyShare struct {
 
 func (x *KeyShare) Reset() {
 	*x = KeyShare{}
-	mi := &file_cordon_v1_config_proto_msgTypes[23]
+	mi := &file_cordon_v1_config_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1759,7 @@ func (x *KeyShare) String() string {
 func (*KeyShare) ProtoMessage() {}
 
 func (x *KeyShare) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[23]
+	mi := &file_cordon_v1_config_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1772,7 @@ func (x *KeyShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyShare.ProtoReflect.Descriptor instead.
 func (*KeyShare) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{23}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *KeyShare) GetPublicKey() []byte {
@@ -1816,7 +1862,7 @@ type NodeConfig struct {
 
 func (x *NodeConfig) Reset() {
 	*x = NodeConfig{}
-	mi := &file_cordon_v1_config_proto_msgTypes[24]
+	mi := &file_cordon_v1_config_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1874,7 @@ func (x *NodeConfig) String() string {
 func (*NodeConfig) ProtoMessage() {}
 
 func (x *NodeConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[24]
+	mi := &file_cordon_v1_config_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1887,7 @@ func (x *NodeConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeConfig.ProtoReflect.Descriptor instead.
 func (*NodeConfig) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{24}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeConfig) GetFormatVersion() uint32 {
@@ -2034,7 +2080,7 @@ type ReshareState struct {
 
 func (x *ReshareState) Reset() {
 	*x = ReshareState{}
-	mi := &file_cordon_v1_config_proto_msgTypes[25]
+	mi := &file_cordon_v1_config_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2092,7 @@ func (x *ReshareState) String() string {
 func (*ReshareState) ProtoMessage() {}
 
 func (x *ReshareState) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[25]
+	mi := &file_cordon_v1_config_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2105,7 @@ func (x *ReshareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshareState.ProtoReflect.Descriptor instead.
 func (*ReshareState) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{25}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReshareState) GetRequestDigest() []byte {
@@ -2139,7 +2185,7 @@ type NodeUpdate struct {
 
 func (x *NodeUpdate) Reset() {
 	*x = NodeUpdate{}
-	mi := &file_cordon_v1_config_proto_msgTypes[26]
+	mi := &file_cordon_v1_config_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2197,7 @@ func (x *NodeUpdate) String() string {
 func (*NodeUpdate) ProtoMessage() {}
 
 func (x *NodeUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[26]
+	mi := &file_cordon_v1_config_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2210,7 @@ func (x *NodeUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUpdate.ProtoReflect.Descriptor instead.
 func (*NodeUpdate) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{26}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeUpdate) GetFormatVersion() uint32 {
@@ -2242,7 +2288,7 @@ type IssuedKeys struct {
 
 func (x *IssuedKeys) Reset() {
 	*x = IssuedKeys{}
-	mi := &file_cordon_v1_config_proto_msgTypes[27]
+	mi := &file_cordon_v1_config_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2300,7 @@ func (x *IssuedKeys) String() string {
 func (*IssuedKeys) ProtoMessage() {}
 
 func (x *IssuedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[27]
+	mi := &file_cordon_v1_config_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2313,7 @@ func (x *IssuedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuedKeys.ProtoReflect.Descriptor instead.
 func (*IssuedKeys) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{27}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *IssuedKeys) GetSecrets() []*CollectionSecret {
@@ -2301,7 +2347,7 @@ type MachineWiring struct {
 
 func (x *MachineWiring) Reset() {
 	*x = MachineWiring{}
-	mi := &file_cordon_v1_config_proto_msgTypes[28]
+	mi := &file_cordon_v1_config_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2359,7 @@ func (x *MachineWiring) String() string {
 func (*MachineWiring) ProtoMessage() {}
 
 func (x *MachineWiring) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[28]
+	mi := &file_cordon_v1_config_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2372,7 @@ func (x *MachineWiring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineWiring.ProtoReflect.Descriptor instead.
 func (*MachineWiring) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{28}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MachineWiring) GetMachine() string {
@@ -2379,7 +2425,7 @@ type PlannedInterface struct {
 
 func (x *PlannedInterface) Reset() {
 	*x = PlannedInterface{}
-	mi := &file_cordon_v1_config_proto_msgTypes[29]
+	mi := &file_cordon_v1_config_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2437,7 @@ func (x *PlannedInterface) String() string {
 func (*PlannedInterface) ProtoMessage() {}
 
 func (x *PlannedInterface) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[29]
+	mi := &file_cordon_v1_config_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2450,7 @@ func (x *PlannedInterface) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlannedInterface.ProtoReflect.Descriptor instead.
 func (*PlannedInterface) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{29}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PlannedInterface) GetName() string {
@@ -2450,7 +2496,7 @@ type ForbiddenEndpoint struct {
 
 func (x *ForbiddenEndpoint) Reset() {
 	*x = ForbiddenEndpoint{}
-	mi := &file_cordon_v1_config_proto_msgTypes[30]
+	mi := &file_cordon_v1_config_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2508,7 @@ func (x *ForbiddenEndpoint) String() string {
 func (*ForbiddenEndpoint) ProtoMessage() {}
 
 func (x *ForbiddenEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[30]
+	mi := &file_cordon_v1_config_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2521,7 @@ func (x *ForbiddenEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForbiddenEndpoint.ProtoReflect.Descriptor instead.
 func (*ForbiddenEndpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{30}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ForbiddenEndpoint) GetNode() uint32 {
@@ -2530,7 +2576,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_cordon_v1_config_proto_msgTypes[31]
+	mi := &file_cordon_v1_config_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2542,7 +2588,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[31]
+	mi := &file_cordon_v1_config_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2555,7 +2601,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{31}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Credential) GetCompany() uint32 {
@@ -2660,7 +2706,7 @@ type SignedCredential struct {
 
 func (x *SignedCredential) Reset() {
 	*x = SignedCredential{}
-	mi := &file_cordon_v1_config_proto_msgTypes[32]
+	mi := &file_cordon_v1_config_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2718,7 @@ func (x *SignedCredential) String() string {
 func (*SignedCredential) ProtoMessage() {}
 
 func (x *SignedCredential) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[32]
+	mi := &file_cordon_v1_config_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2731,7 @@ func (x *SignedCredential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedCredential.ProtoReflect.Descriptor instead.
 func (*SignedCredential) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{32}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SignedCredential) GetCredential() []byte {
@@ -2715,7 +2761,7 @@ type CredentialExtension struct {
 
 func (x *CredentialExtension) Reset() {
 	*x = CredentialExtension{}
-	mi := &file_cordon_v1_config_proto_msgTypes[33]
+	mi := &file_cordon_v1_config_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2773,7 @@ func (x *CredentialExtension) String() string {
 func (*CredentialExtension) ProtoMessage() {}
 
 func (x *CredentialExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[33]
+	mi := &file_cordon_v1_config_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2786,7 @@ func (x *CredentialExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialExtension.ProtoReflect.Descriptor instead.
 func (*CredentialExtension) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{33}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CredentialExtension) GetDependencyProofs() []byte {
@@ -2772,7 +2818,7 @@ type ClientProfile struct {
 
 func (x *ClientProfile) Reset() {
 	*x = ClientProfile{}
-	mi := &file_cordon_v1_config_proto_msgTypes[34]
+	mi := &file_cordon_v1_config_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2784,7 +2830,7 @@ func (x *ClientProfile) String() string {
 func (*ClientProfile) ProtoMessage() {}
 
 func (x *ClientProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[34]
+	mi := &file_cordon_v1_config_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2797,7 +2843,7 @@ func (x *ClientProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientProfile.ProtoReflect.Descriptor instead.
 func (*ClientProfile) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{34}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ClientProfile) GetFormatVersion() uint32 {
@@ -2884,7 +2930,7 @@ type ClientSuspension struct {
 
 func (x *ClientSuspension) Reset() {
 	*x = ClientSuspension{}
-	mi := &file_cordon_v1_config_proto_msgTypes[35]
+	mi := &file_cordon_v1_config_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +2942,7 @@ func (x *ClientSuspension) String() string {
 func (*ClientSuspension) ProtoMessage() {}
 
 func (x *ClientSuspension) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[35]
+	mi := &file_cordon_v1_config_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +2955,7 @@ func (x *ClientSuspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientSuspension.ProtoReflect.Descriptor instead.
 func (*ClientSuspension) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{35}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ClientSuspension) GetLastIssueSeconds() int64 {
@@ -3008,7 +3054,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x12encoded_descriptor\x18\x01 \x01(\fR\x11encodedDescriptor\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x02 \x03(\fR\n" +
-	"signatures\"\xed\x01\n" +
+	"signatures\"\xf3\x01\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -3018,13 +3064,15 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x04 \x01(\fR\tpublicKey\x12#\n" +
 	"\x04seat\x18\x05 \x01(\v2\x0f.cordon.v1.SeatR\x04seat\x12%\n" +
-	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersionJ\x04\b\a\x10\bJ\x04\b\f\x10\rJ\x04\b\x14\x10\x15\"\xc9\x01\n" +
+	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersionJ\x04\b\a\x10\bJ\x04\b\f\x10\rJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16\"\xc9\x01\n" +
 	"\x0fChangeExtension\x12;\n" +
 	"\n" +
 	"membership\x18\a \x01(\v2\x1b.cordon.v1.MembershipChangeR\n" +
 	"membership\x12H\n" +
 	"\x11version_retention\x18\x14 \x01(\v2\x1b.cordon.v1.VersionRetentionR\x10versionRetention\x12/\n" +
-	"\baddition\x18\f \x01(\v2\x13.cordon.v1.AdditionR\baddition\"M\n" +
+	"\baddition\x18\f \x01(\v2\x13.cordon.v1.AdditionR\baddition\"E\n" +
+	"\x0eSplitExtension\x123\n" +
+	"\bevidence\x18\x15 \x01(\v2\x17.cordon.v1.SignedChangeR\bevidence\"M\n" +
 	"\bAddition\x12\x1c\n" +
 	"\tapprovers\x18\x01 \x03(\rR\tapprovers\x12#\n" +
 	"\x04seat\x18\x02 \x01(\v2\x0f.cordon.v1.SeatR\x04seat\"H\n" +
@@ -3218,7 +3266,7 @@ func file_cordon_v1_config_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_config_proto_rawDescData
 }
 
-var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_cordon_v1_config_proto_goTypes = []any{
 	(*Parameters)(nil),             // 0: cordon.v1.Parameters
 	(*Company)(nil),                // 1: cordon.v1.Company
@@ -3233,32 +3281,34 @@ var file_cordon_v1_config_proto_goTypes = []any{
 	(*SignedDescriptor)(nil),       // 10: cordon.v1.SignedDescriptor
 	(*Change)(nil),                 // 11: cordon.v1.Change
 	(*ChangeExtension)(nil),        // 12: cordon.v1.ChangeExtension
-	(*Addition)(nil),               // 13: cordon.v1.Addition
-	(*MembershipChange)(nil),       // 14: cordon.v1.MembershipChange
-	(*ChangeApproval)(nil),         // 15: cordon.v1.ChangeApproval
-	(*Directory)(nil),              // 16: cordon.v1.Directory
-	(*LaterMember)(nil),            // 17: cordon.v1.LaterMember
-	(*JoinPoint)(nil),              // 18: cordon.v1.JoinPoint
-	(*LogRetention)(nil),           // 19: cordon.v1.LogRetention
-	(*Endpoint)(nil),               // 20: cordon.v1.Endpoint
-	(*TlsIdentity)(nil),            // 21: cordon.v1.TlsIdentity
-	(*CollectionSecret)(nil),       // 22: cordon.v1.CollectionSecret
-	(*KeyShare)(nil),               // 23: cordon.v1.KeyShare
-	(*NodeConfig)(nil),             // 24: cordon.v1.NodeConfig
-	(*ReshareState)(nil),           // 25: cordon.v1.ReshareState
-	(*NodeUpdate)(nil),             // 26: cordon.v1.NodeUpdate
-	(*IssuedKeys)(nil),             // 27: cordon.v1.IssuedKeys
-	(*MachineWiring)(nil),          // 28: cordon.v1.MachineWiring
-	(*PlannedInterface)(nil),       // 29: cordon.v1.PlannedInterface
-	(*ForbiddenEndpoint)(nil),      // 30: cordon.v1.ForbiddenEndpoint
-	(*Credential)(nil),             // 31: cordon.v1.Credential
-	(*SignedCredential)(nil),       // 32: cordon.v1.SignedCredential
-	(*CredentialExtension)(nil),    // 33: cordon.v1.CredentialExtension
-	(*ClientProfile)(nil),          // 34: cordon.v1.ClientProfile
-	(*ClientSuspension)(nil),       // 35: cordon.v1.ClientSuspension
-	(*VersionRetention)(nil),       // 36: cordon.v1.VersionRetention
-	(*Restart)(nil),                // 37: cordon.v1.Restart
-	(*RestorePlan)(nil),            // 38: cordon.v1.RestorePlan
+	(*SplitExtension)(nil),         // 13: cordon.v1.SplitExtension
+	(*Addition)(nil),               // 14: cordon.v1.Addition
+	(*MembershipChange)(nil),       // 15: cordon.v1.MembershipChange
+	(*ChangeApproval)(nil),         // 16: cordon.v1.ChangeApproval
+	(*Directory)(nil),              // 17: cordon.v1.Directory
+	(*LaterMember)(nil),            // 18: cordon.v1.LaterMember
+	(*JoinPoint)(nil),              // 19: cordon.v1.JoinPoint
+	(*LogRetention)(nil),           // 20: cordon.v1.LogRetention
+	(*Endpoint)(nil),               // 21: cordon.v1.Endpoint
+	(*TlsIdentity)(nil),            // 22: cordon.v1.TlsIdentity
+	(*CollectionSecret)(nil),       // 23: cordon.v1.CollectionSecret
+	(*KeyShare)(nil),               // 24: cordon.v1.KeyShare
+	(*NodeConfig)(nil),             // 25: cordon.v1.NodeConfig
+	(*ReshareState)(nil),           // 26: cordon.v1.ReshareState
+	(*NodeUpdate)(nil),             // 27: cordon.v1.NodeUpdate
+	(*IssuedKeys)(nil),             // 28: cordon.v1.IssuedKeys
+	(*MachineWiring)(nil),          // 29: cordon.v1.MachineWiring
+	(*PlannedInterface)(nil),       // 30: cordon.v1.PlannedInterface
+	(*ForbiddenEndpoint)(nil),      // 31: cordon.v1.ForbiddenEndpoint
+	(*Credential)(nil),             // 32: cordon.v1.Credential
+	(*SignedCredential)(nil),       // 33: cordon.v1.SignedCredential
+	(*CredentialExtension)(nil),    // 34: cordon.v1.CredentialExtension
+	(*ClientProfile)(nil),          // 35: cordon.v1.ClientProfile
+	(*ClientSuspension)(nil),       // 36: cordon.v1.ClientSuspension
+	(*VersionRetention)(nil),       // 37: cordon.v1.VersionRetention
+	(*SignedChange)(nil),           // 38: cordon.v1.SignedChange
+	(*Restart)(nil),                // 39: cordon.v1.Restart
+	(*RestorePlan)(nil),            // 40: cordon.v1.RestorePlan
 }
 var file_cordon_v1_config_proto_depIdxs = []int32{
 	4,  // 0: cordon.v1.Company.clusters:type_name -> cordon.v1.ClusterKeys
@@ -3266,45 +3316,46 @@ var file_cordon_v1_config_proto_depIdxs = []int32{
 	2,  // 2: cordon.v1.Company.certificate_generations:type_name -> cordon.v1.CertificateGeneration
 	8,  // 3: cordon.v1.Descriptor.committee:type_name -> cordon.v1.Seat
 	8,  // 4: cordon.v1.Change.seat:type_name -> cordon.v1.Seat
-	14, // 5: cordon.v1.ChangeExtension.membership:type_name -> cordon.v1.MembershipChange
-	36, // 6: cordon.v1.ChangeExtension.version_retention:type_name -> cordon.v1.VersionRetention
-	13, // 7: cordon.v1.ChangeExtension.addition:type_name -> cordon.v1.Addition
-	8,  // 8: cordon.v1.Addition.seat:type_name -> cordon.v1.Seat
-	0,  // 9: cordon.v1.Directory.parameters:type_name -> cordon.v1.Parameters
-	1,  // 10: cordon.v1.Directory.companies:type_name -> cordon.v1.Company
-	10, // 11: cordon.v1.Directory.collections:type_name -> cordon.v1.SignedDescriptor
-	15, // 12: cordon.v1.Directory.approvals:type_name -> cordon.v1.ChangeApproval
-	9,  // 13: cordon.v1.Directory.delegations:type_name -> cordon.v1.KeyDelegation
-	5,  // 14: cordon.v1.Directory.release_keys:type_name -> cordon.v1.ReleaseKeyCertificate
-	37, // 15: cordon.v1.Directory.restarts:type_name -> cordon.v1.Restart
-	19, // 16: cordon.v1.Directory.log_retentions:type_name -> cordon.v1.LogRetention
-	17, // 17: cordon.v1.Directory.later_members:type_name -> cordon.v1.LaterMember
-	18, // 18: cordon.v1.Directory.join_points:type_name -> cordon.v1.JoinPoint
-	23, // 19: cordon.v1.CollectionSecret.share:type_name -> cordon.v1.KeyShare
-	16, // 20: cordon.v1.NodeConfig.directory:type_name -> cordon.v1.Directory
-	21, // 21: cordon.v1.NodeConfig.tls:type_name -> cordon.v1.TlsIdentity
-	20, // 22: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
-	22, // 23: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
-	25, // 24: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
-	28, // 25: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
-	35, // 26: cordon.v1.NodeConfig.client_suspension:type_name -> cordon.v1.ClientSuspension
-	22, // 27: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
-	24, // 28: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
-	38, // 29: cordon.v1.NodeUpdate.restore_plan:type_name -> cordon.v1.RestorePlan
-	22, // 30: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
-	29, // 31: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
-	20, // 32: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
-	30, // 33: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
-	16, // 34: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
-	21, // 35: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
-	20, // 36: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
-	32, // 37: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
-	11, // 38: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	15, // 5: cordon.v1.ChangeExtension.membership:type_name -> cordon.v1.MembershipChange
+	37, // 6: cordon.v1.ChangeExtension.version_retention:type_name -> cordon.v1.VersionRetention
+	14, // 7: cordon.v1.ChangeExtension.addition:type_name -> cordon.v1.Addition
+	38, // 8: cordon.v1.SplitExtension.evidence:type_name -> cordon.v1.SignedChange
+	8,  // 9: cordon.v1.Addition.seat:type_name -> cordon.v1.Seat
+	0,  // 10: cordon.v1.Directory.parameters:type_name -> cordon.v1.Parameters
+	1,  // 11: cordon.v1.Directory.companies:type_name -> cordon.v1.Company
+	10, // 12: cordon.v1.Directory.collections:type_name -> cordon.v1.SignedDescriptor
+	16, // 13: cordon.v1.Directory.approvals:type_name -> cordon.v1.ChangeApproval
+	9,  // 14: cordon.v1.Directory.delegations:type_name -> cordon.v1.KeyDelegation
+	5,  // 15: cordon.v1.Directory.release_keys:type_name -> cordon.v1.ReleaseKeyCertificate
+	39, // 16: cordon.v1.Directory.restarts:type_name -> cordon.v1.Restart
+	20, // 17: cordon.v1.Directory.log_retentions:type_name -> cordon.v1.LogRetention
+	18, // 18: cordon.v1.Directory.later_members:type_name -> cordon.v1.LaterMember
+	19, // 19: cordon.v1.Directory.join_points:type_name -> cordon.v1.JoinPoint
+	24, // 20: cordon.v1.CollectionSecret.share:type_name -> cordon.v1.KeyShare
+	17, // 21: cordon.v1.NodeConfig.directory:type_name -> cordon.v1.Directory
+	22, // 22: cordon.v1.NodeConfig.tls:type_name -> cordon.v1.TlsIdentity
+	21, // 23: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
+	23, // 24: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
+	26, // 25: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
+	29, // 26: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
+	36, // 27: cordon.v1.NodeConfig.client_suspension:type_name -> cordon.v1.ClientSuspension
+	23, // 28: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
+	25, // 29: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
+	40, // 30: cordon.v1.NodeUpdate.restore_plan:type_name -> cordon.v1.RestorePlan
+	23, // 31: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
+	30, // 32: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
+	21, // 33: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
+	31, // 34: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
+	17, // 35: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
+	22, // 36: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
+	21, // 37: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
+	33, // 38: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
+	11, // 39: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_config_proto_init() }
@@ -3320,7 +3371,7 @@ func file_cordon_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_config_proto_rawDesc), len(file_cordon_v1_config_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -874,8 +874,10 @@ type Membership struct {
 	ClosedForAll bool `protobuf:"varint,4,opt,name=closed_for_all,json=closedForAll,proto3" json:"closed_for_all,omitempty"`
 	// Since format 4: an added third member that no quorum needs yet, or zero. Its first change of seat ends that.
 	JoiningMember uint32 `protobuf:"varint,5,opt,name=joining_member,json=joiningMember,proto3" json:"joining_member,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Since format 4. Oldest first.
+	DependencySplits []*DependencySplit `protobuf:"bytes,6,rep,name=dependency_splits,json=dependencySplits,proto3" json:"dependency_splits,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -943,6 +945,76 @@ func (x *Membership) GetJoiningMember() uint32 {
 	return 0
 }
 
+func (x *Membership) GetDependencySplits() []*DependencySplit {
+	if x != nil {
+		return x.DependencySplits
+	}
+	return nil
+}
+
+// DependencySplit divides a collection's members by a removal or a closure in a dependency.
+// No block reads that dependency while the collection has a member of each list.
+type DependencySplit struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Dependency uint64                 `protobuf:"fixed64,1,opt,name=dependency,proto3" json:"dependency,omitempty"`
+	// Both are ascending.
+	Approvers      []uint32 `protobuf:"varint,2,rep,packed,name=approvers,proto3" json:"approvers,omitempty"`
+	OmittedMembers []uint32 `protobuf:"varint,3,rep,packed,name=omitted_members,json=omittedMembers,proto3" json:"omitted_members,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DependencySplit) Reset() {
+	*x = DependencySplit{}
+	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DependencySplit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DependencySplit) ProtoMessage() {}
+
+func (x *DependencySplit) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DependencySplit.ProtoReflect.Descriptor instead.
+func (*DependencySplit) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DependencySplit) GetDependency() uint64 {
+	if x != nil {
+		return x.Dependency
+	}
+	return 0
+}
+
+func (x *DependencySplit) GetApprovers() []uint32 {
+	if x != nil {
+		return x.Approvers
+	}
+	return nil
+}
+
+func (x *DependencySplit) GetOmittedMembers() []uint32 {
+	if x != nil {
+		return x.OmittedMembers
+	}
+	return nil
+}
+
 // AddedMember describes a join block: the one that added a company to a collection.
 type AddedMember struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -956,7 +1028,7 @@ type AddedMember struct {
 
 func (x *AddedMember) Reset() {
 	*x = AddedMember{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1040,7 @@ func (x *AddedMember) String() string {
 func (*AddedMember) ProtoMessage() {}
 
 func (x *AddedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1053,7 @@ func (x *AddedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMember.ProtoReflect.Descriptor instead.
 func (*AddedMember) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AddedMember) GetCompany() uint32 {
@@ -1028,7 +1100,7 @@ type VectorDelta struct {
 
 func (x *VectorDelta) Reset() {
 	*x = VectorDelta{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1112,7 @@ func (x *VectorDelta) String() string {
 func (*VectorDelta) ProtoMessage() {}
 
 func (x *VectorDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1125,7 @@ func (x *VectorDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VectorDelta.ProtoReflect.Descriptor instead.
 func (*VectorDelta) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VectorDelta) GetBaseHeight() uint64 {
@@ -1106,7 +1178,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1190,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1203,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Restart) GetCollection() uint64 {
@@ -1173,7 +1245,7 @@ type SeatVersion struct {
 
 func (x *SeatVersion) Reset() {
 	*x = SeatVersion{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1257,7 @@ func (x *SeatVersion) String() string {
 func (*SeatVersion) ProtoMessage() {}
 
 func (x *SeatVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1270,7 @@ func (x *SeatVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatVersion.ProtoReflect.Descriptor instead.
 func (*SeatVersion) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SeatVersion) GetRevision() uint32 {
@@ -1227,7 +1299,7 @@ type SignedChange struct {
 
 func (x *SignedChange) Reset() {
 	*x = SignedChange{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1311,7 @@ func (x *SignedChange) String() string {
 func (*SignedChange) ProtoMessage() {}
 
 func (x *SignedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1324,7 @@ func (x *SignedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedChange.ProtoReflect.Descriptor instead.
 func (*SignedChange) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SignedChange) GetChange() []byte {
@@ -1283,7 +1355,7 @@ type SectionSummary struct {
 
 func (x *SectionSummary) Reset() {
 	*x = SectionSummary{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1367,7 @@ func (x *SectionSummary) String() string {
 func (*SectionSummary) ProtoMessage() {}
 
 func (x *SectionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1380,7 @@ func (x *SectionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SectionSummary.ProtoReflect.Descriptor instead.
 func (*SectionSummary) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SectionSummary) GetTransactionCount() uint32 {
@@ -1350,7 +1422,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1434,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1447,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Signature) GetSigner() uint32 {
@@ -1412,7 +1484,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1496,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1509,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Delivery) GetHeader() []byte {
@@ -1496,7 +1568,7 @@ type StreamedBatch struct {
 
 func (x *StreamedBatch) Reset() {
 	*x = StreamedBatch{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1580,7 @@ func (x *StreamedBatch) String() string {
 func (*StreamedBatch) ProtoMessage() {}
 
 func (x *StreamedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1593,7 @@ func (x *StreamedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedBatch.ProtoReflect.Descriptor instead.
 func (*StreamedBatch) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StreamedBatch) GetBatch() []byte {
@@ -1576,7 +1648,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[19]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1660,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[19]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1673,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Statement) GetCollection() uint64 {
@@ -1720,7 +1792,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[20]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1804,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[20]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1817,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Release) GetStatement() []byte {
@@ -1793,7 +1865,7 @@ type Bundle struct {
 
 func (x *Bundle) Reset() {
 	*x = Bundle{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[21]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1877,7 @@ func (x *Bundle) String() string {
 func (*Bundle) ProtoMessage() {}
 
 func (x *Bundle) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[21]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1890,7 @@ func (x *Bundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
 func (*Bundle) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Bundle) GetSubmissions() []*SubmissionReplies {
@@ -1840,7 +1912,7 @@ type SubmissionReplies struct {
 
 func (x *SubmissionReplies) Reset() {
 	*x = SubmissionReplies{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[22]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1924,7 @@ func (x *SubmissionReplies) String() string {
 func (*SubmissionReplies) ProtoMessage() {}
 
 func (x *SubmissionReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[22]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1937,7 @@ func (x *SubmissionReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionReplies.ProtoReflect.Descriptor instead.
 func (*SubmissionReplies) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SubmissionReplies) GetSubmissionId() []byte {
@@ -1898,7 +1970,7 @@ type StableCheckpoint struct {
 
 func (x *StableCheckpoint) Reset() {
 	*x = StableCheckpoint{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[23]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +1982,7 @@ func (x *StableCheckpoint) String() string {
 func (*StableCheckpoint) ProtoMessage() {}
 
 func (x *StableCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[23]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +1995,7 @@ func (x *StableCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StableCheckpoint.ProtoReflect.Descriptor instead.
 func (*StableCheckpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StableCheckpoint) GetStatement() []byte {
@@ -1971,7 +2043,7 @@ type VersionRetention struct {
 
 func (x *VersionRetention) Reset() {
 	*x = VersionRetention{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[24]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2055,7 @@ func (x *VersionRetention) String() string {
 func (*VersionRetention) ProtoMessage() {}
 
 func (x *VersionRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[24]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2068,7 @@ func (x *VersionRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRetention.ProtoReflect.Descriptor instead.
 func (*VersionRetention) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *VersionRetention) GetRevision() uint32 {
@@ -2118,14 +2190,21 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\x0eClockExtension\x12'\n" +
 	"\x10log_time_debt_ns\x18( \x01(\x03R\rlogTimeDebtNs\"=\n" +
 	"\rHoldExtension\x12,\n" +
-	"\x12version_hold_count\x18) \x01(\x04R\x10versionHoldCount\"\xd7\x01\n" +
+	"\x12version_hold_count\x18) \x01(\x04R\x10versionHoldCount\"\xa0\x02\n" +
 	"\n" +
 	"Membership\x12'\n" +
 	"\x0fremoved_members\x18\x01 \x03(\rR\x0eremovedMembers\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12;\n" +
 	"\radded_members\x18\x03 \x03(\v2\x16.cordon.v1.AddedMemberR\faddedMembers\x12$\n" +
 	"\x0eclosed_for_all\x18\x04 \x01(\bR\fclosedForAll\x12%\n" +
-	"\x0ejoining_member\x18\x05 \x01(\rR\rjoiningMember\"x\n" +
+	"\x0ejoining_member\x18\x05 \x01(\rR\rjoiningMember\x12G\n" +
+	"\x11dependency_splits\x18\x06 \x03(\v2\x1a.cordon.v1.DependencySplitR\x10dependencySplits\"x\n" +
+	"\x0fDependencySplit\x12\x1e\n" +
+	"\n" +
+	"dependency\x18\x01 \x01(\x06R\n" +
+	"dependency\x12\x1c\n" +
+	"\tapprovers\x18\x02 \x03(\rR\tapprovers\x12'\n" +
+	"\x0fomitted_members\x18\x03 \x03(\rR\x0eomittedMembers\"x\n" +
 	"\vAddedMember\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12\x1b\n" +
 	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\x12\x16\n" +
@@ -2233,7 +2312,7 @@ func file_cordon_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_ledger_proto_rawDescData
 }
 
-var file_cordon_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_cordon_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_cordon_v1_ledger_proto_goTypes = []any{
 	(*Envelope)(nil),          // 0: cordon.v1.Envelope
 	(*EnvelopeExtension)(nil), // 1: cordon.v1.EnvelopeExtension
@@ -2245,40 +2324,42 @@ var file_cordon_v1_ledger_proto_goTypes = []any{
 	(*ClockExtension)(nil),    // 7: cordon.v1.ClockExtension
 	(*HoldExtension)(nil),     // 8: cordon.v1.HoldExtension
 	(*Membership)(nil),        // 9: cordon.v1.Membership
-	(*AddedMember)(nil),       // 10: cordon.v1.AddedMember
-	(*VectorDelta)(nil),       // 11: cordon.v1.VectorDelta
-	(*Restart)(nil),           // 12: cordon.v1.Restart
-	(*SeatVersion)(nil),       // 13: cordon.v1.SeatVersion
-	(*SignedChange)(nil),      // 14: cordon.v1.SignedChange
-	(*SectionSummary)(nil),    // 15: cordon.v1.SectionSummary
-	(*Signature)(nil),         // 16: cordon.v1.Signature
-	(*Delivery)(nil),          // 17: cordon.v1.Delivery
-	(*StreamedBatch)(nil),     // 18: cordon.v1.StreamedBatch
-	(*Statement)(nil),         // 19: cordon.v1.Statement
-	(*Release)(nil),           // 20: cordon.v1.Release
-	(*Bundle)(nil),            // 21: cordon.v1.Bundle
-	(*SubmissionReplies)(nil), // 22: cordon.v1.SubmissionReplies
-	(*StableCheckpoint)(nil),  // 23: cordon.v1.StableCheckpoint
-	(*VersionRetention)(nil),  // 24: cordon.v1.VersionRetention
+	(*DependencySplit)(nil),   // 10: cordon.v1.DependencySplit
+	(*AddedMember)(nil),       // 11: cordon.v1.AddedMember
+	(*VectorDelta)(nil),       // 12: cordon.v1.VectorDelta
+	(*Restart)(nil),           // 13: cordon.v1.Restart
+	(*SeatVersion)(nil),       // 14: cordon.v1.SeatVersion
+	(*SignedChange)(nil),      // 15: cordon.v1.SignedChange
+	(*SectionSummary)(nil),    // 16: cordon.v1.SectionSummary
+	(*Signature)(nil),         // 17: cordon.v1.Signature
+	(*Delivery)(nil),          // 18: cordon.v1.Delivery
+	(*StreamedBatch)(nil),     // 19: cordon.v1.StreamedBatch
+	(*Statement)(nil),         // 20: cordon.v1.Statement
+	(*Release)(nil),           // 21: cordon.v1.Release
+	(*Bundle)(nil),            // 22: cordon.v1.Bundle
+	(*SubmissionReplies)(nil), // 23: cordon.v1.SubmissionReplies
+	(*StableCheckpoint)(nil),  // 24: cordon.v1.StableCheckpoint
+	(*VersionRetention)(nil),  // 25: cordon.v1.VersionRetention
 }
 var file_cordon_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cordon.v1.Envelope.minimums:type_name -> cordon.v1.MinimumPosition
-	15, // 1: cordon.v1.Header.sections:type_name -> cordon.v1.SectionSummary
-	14, // 2: cordon.v1.Header.signed_change:type_name -> cordon.v1.SignedChange
-	13, // 3: cordon.v1.Header.seat_versions:type_name -> cordon.v1.SeatVersion
+	16, // 1: cordon.v1.Header.sections:type_name -> cordon.v1.SectionSummary
+	15, // 2: cordon.v1.Header.signed_change:type_name -> cordon.v1.SignedChange
+	14, // 3: cordon.v1.Header.seat_versions:type_name -> cordon.v1.SeatVersion
 	9,  // 4: cordon.v1.HeaderExtension.membership:type_name -> cordon.v1.Membership
-	11, // 5: cordon.v1.HeaderExtension.vector_delta:type_name -> cordon.v1.VectorDelta
-	12, // 6: cordon.v1.HeaderExtension.restarts:type_name -> cordon.v1.Restart
-	24, // 7: cordon.v1.HeaderExtension.version_retention:type_name -> cordon.v1.VersionRetention
-	10, // 8: cordon.v1.Membership.added_members:type_name -> cordon.v1.AddedMember
-	16, // 9: cordon.v1.Delivery.attestations:type_name -> cordon.v1.Signature
-	22, // 10: cordon.v1.Bundle.submissions:type_name -> cordon.v1.SubmissionReplies
-	16, // 11: cordon.v1.StableCheckpoint.attestations:type_name -> cordon.v1.Signature
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 5: cordon.v1.HeaderExtension.vector_delta:type_name -> cordon.v1.VectorDelta
+	13, // 6: cordon.v1.HeaderExtension.restarts:type_name -> cordon.v1.Restart
+	25, // 7: cordon.v1.HeaderExtension.version_retention:type_name -> cordon.v1.VersionRetention
+	11, // 8: cordon.v1.Membership.added_members:type_name -> cordon.v1.AddedMember
+	10, // 9: cordon.v1.Membership.dependency_splits:type_name -> cordon.v1.DependencySplit
+	17, // 10: cordon.v1.Delivery.attestations:type_name -> cordon.v1.Signature
+	23, // 11: cordon.v1.Bundle.submissions:type_name -> cordon.v1.SubmissionReplies
+	17, // 12: cordon.v1.StableCheckpoint.attestations:type_name -> cordon.v1.Signature
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_ledger_proto_init() }
@@ -2292,7 +2373,7 @@ func file_cordon_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_ledger_proto_rawDesc), len(file_cordon_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

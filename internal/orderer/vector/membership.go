@@ -12,6 +12,11 @@ func (all Frontiers) IsClosedTo(id ledger.CollectionID, members []ledger.Company
 	return all[id] != nil && !all[id].log.IsReadableBy(members)
 }
 
+// IsClosedToReader is IsClosedTo for the current members of reader's collection. It also holds if reader has recorded a split of those.
+func (all Frontiers) IsClosedToReader(id ledger.CollectionID, reader *ledger.Header) bool {
+	return all.IsClosedTo(id, all.listMembers(reader)) || reader.IsSplitBy(id)
+}
+
 // IsClosureUsable reports whether a collection is closed, and this orderer has delivered every block that it names.
 func (all Frontiers) IsClosureUsable(id ledger.CollectionID) bool {
 	return all.getUsable(id).IsClosed()

@@ -61,3 +61,35 @@ func TestEntryOfAnUnrelatedCollectionIsNotCopied(t *testing.T) {
 		}
 	}
 }
+
+// membersLog is ordered by the companies 1 and 2.
+type membersLog struct{ singleBlockLog }
+
+func (l membersLog) GetCommittee() *consensus.Committee {
+	return &consensus.Committee{Genesis: l.tip, Members: []ledger.CompanyID{1, 2}}
+}
+
+// The voter's own log of the dependency still has both members.
+func TestNoBlockReadsADependencyAfterASplit(t *testing.T) {
+	const dependencyID = 3
+	reader := &ledger.Collection{
+		ID: 1, Format: ledger.Format4, Dependencies: []ledger.CollectionID{dependencyID}, Committee: []ledger.ClusterID{{Company: 1}, {Company: 2}},
+	}
+	dependency := &ledger.Collection{ID: dependencyID}
+	for _, removed := range [][]uint32{nil, {2}} {
+		header := ledger.NewGenesisHeader(reader)
+		header.Membership = &wire.Membership{
+			RemovedMembers:   removed,
+			DependencySplits: []*wire.DependencySplit{{Dependency: dependencyID, Approvers: []uint32{1}, OmittedMembers: []uint32{2}}},
+		}
+		frontiers := Frontiers{
+			reader.ID:    NewFrontier(reader, membersLog{singleBlockLog{t: t, tip: header}}),
+			dependencyID: NewFrontier(dependency, singleBlockLog{t: t, tip: ledger.NewGenesisHeader(dependency)}),
+		}
+		canChoose := frontiers.CanChooseVector(header, nil, ledger.ReadRanges{dependencyID: {}})
+		err := frontiers.CheckVector(header, header, []ledger.BlockRead{{Dependency: dependencyID}}, time.Time{})
+		if isReadable := removed != nil; canChoose != isReadable || (err == nil) != isReadable {
+			t.Errorf("with the removed members %v, CanChooseVector is %t and CheckVector returns %v", removed, canChoose, err)
+		}
+	}
+}

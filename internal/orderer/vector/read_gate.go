@@ -123,7 +123,7 @@ type memberRange struct {
 // evaluateRead requests the announcements that read needs. Unless it is executable, it returns a cluster that it waits for.
 func (g *ReadGate) evaluateRead(read ledger.DependencyRead, allowsLookahead bool) (executable ledger.HeightRange, blocker *ledger.ClusterID) {
 	table := g.findTable(read.Dependency)
-	if table == nil || g.frontiers.IsClosedTo(read.Dependency, g.log.GetCommittee().Members) {
+	if table == nil || g.frontiers.IsClosedToReader(read.Dependency, g.frontiers[g.collection.ID].log.GetDelivered()) {
 		return ledger.HeightRange{}, new(g.self.Cluster())
 	}
 	if seat, found := g.log.FindUnprotectedSeat(read.Dependency); found {

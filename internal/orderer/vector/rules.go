@@ -19,7 +19,7 @@ func AdvancesOnlyReads(parent *ledger.Header, change *ledger.Change) bool {
 // ChooseVector writes into header the lowest closed vector that is no lower than parent's, and has the highest
 // height of each of reads. If a range is empty, its low end applies, and a shard that lags executes that read late.
 // If change, which may be nil, adds a dependency, parent must be usable. The result is false, and header invalid, if
-// a block to name is not stored.
+// a block to name is not stored, or a split forbids one of reads.
 func (all Frontiers) ChooseVector(header *wire.Header, parent *ledger.Header, change *ledger.Change, reads ledger.ReadRanges) bool {
 	if !AdvancesOnlyReads(parent, change) {
 		all.chooseFormat2Vector(header, parent, change)
@@ -35,6 +35,9 @@ func (all Frontiers) ChooseVector(header *wire.Header, parent *ledger.Header, ch
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(reads)) {
+		if parent.IsSplitBy(id) {
+			return false
+		}
 		builder.raiseEntry(id, max(reads[id].Low, reads[id].High))
 	}
 	return !builder.lacksBlock
@@ -121,7 +124,7 @@ func (all Frontiers) CheckVector(header, parent *ledger.Header, reads []ledger.B
 			if all.isForeign(header, id) {
 				return consensus.ErrDeferred // This company is no member, or this orderer lacks the update that makes it one.
 			}
-		case all.IsClosedTo(id, all.listMembers(header)):
+		case all.IsClosedToReader(id, header):
 			return fmt.Errorf("block %d reads %s, which is closed to its members", header.Height, all[id].collection.Name)
 		case header.DependencyHeights[index] < max(freshHeight, all[id].findJoinHeight(all.listMembers(header))):
 			return fmt.Errorf("block %d reads a stale position of %s", header.Height, all[id].collection.Name)

@@ -382,11 +382,16 @@ func TestAuditWithFilesFromBeforeAChangeOfMembersAccusesNobody(t *testing.T) {
 	s.requireTrue(err != nil && strings.Contains(err.Error(), "cordon operator issue") && len(result.Findings) == 0, "the audit gives %+v and %v", result, err)
 }
 
-// b, c and d are not told of their removal from all, and are a quorum of partners.
+// b, c and d are a quorum of partners, and do not learn of their removal from all: the offers of the split are lost.
 func TestVersionsThatRemovedMembersCanReadAreKept(t *testing.T) {
 	runInFormats3And4(t, func(t *testing.T, format ledger.Format) {
 		s := startSingleNodeTiers(t, format, "a+b+c+d+e+f+g", "a+b+c+d")
 		all, partners := s.FindCollection("a+b+c+d+e+f+g"), s.FindCollection("a+b+c+d")
+		s.isDropped = func(_ ledger.NodeID, message *wire.Message) bool {
+			return message.Collection == uint64(partners.ID) && slices.ContainsFunc(message.GetApprovals().GetApprovals(), func(approval *wire.ChangeApproval) bool {
+				return require.Value(ledger.ParseChange(approval.Change)).GetSplitEvidence() != nil
+			})
+		}
 		s.commitBlocks(all, 1)
 		s.removeAllBut(all, 1, 5, 6, 7)
 		s.retainVersions(2*time.Second, 1, 5, 6, 7)
