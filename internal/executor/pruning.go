@@ -219,9 +219,6 @@ func (w *worker) isUnreadableAfter(header, last *ledger.Header, precedingHeight 
 	return err == nil && !w.mayBeReadAfter(header, preceding.ParsedHeader), err
 }
 
-// minOmittingQuorum is the size of the smallest quorum that omits a member.
-const minOmittingQuorum = 3
-
 // mayBeReadAfter reports whether a descendant of a dependent's header can read this collection at a position that is not recent.
 // Only the voters that know of a removal or a closure refuse a read, and only this company's are known not to lag.
 func (w *worker) mayBeReadAfter(header, last *ledger.Header) bool {
@@ -229,24 +226,25 @@ func (w *worker) mayBeReadAfter(header, last *ledger.Header) bool {
 	if !slices.Contains(header.Dependencies, w.collection.ID) {
 		dependent := w.directory.FindCollection(ledger.CollectionID(header.Collection))
 		willAdopt := dependent.IsFoundingSubsetOf(w.collection) || header.GetRules().AdoptsAfterRemoval && w.collection.IsLargerThan(members)
-		return len(members) > minOmittingQuorum && last.IsSharedBy(members) && willAdopt
+		return len(members) > ledger.MinOmittingQuorum && last.IsSharedBy(members) && willAdopt
 	}
 	return last.IsSharedBy(members) || w.canRemovedMembersRead(header, last)
 }
 
 // canRemovedMembersRead reports whether the members that this collection has omitted can commit a read of it in the dependent
-// of header. They are not told, and a later removal from the dependent can make any three of them its quorum.
+// of header. A later removal from the dependent can make any three of them its quorum. Those that a split names end its reads while they are members.
 func (w *worker) canRemovedMembersRead(header, last *ledger.Header) bool {
 	unawareCount := 0
 	for _, company := range header.ListOrderingMembers(w.cluster.Company) {
 		isOmitted := func(change *ledger.MembershipChange) bool {
 			return w.collection.HasMember(company) && change.Omits(w.collection, company)
 		}
-		if last.HasRemoved(company) || slices.ContainsFunc(w.collection.ListMembershipChanges(), isOmitted) {
+		isAware := header.SeparatesMembers(w.collection.ID, w.cluster.Company, company)
+		if !isAware && (last.HasRemoved(company) || slices.ContainsFunc(w.collection.ListMembershipChanges(), isOmitted)) {
 			unawareCount++
 		}
 	}
-	return unawareCount >= minOmittingQuorum && slices.Contains(header.Dependencies, w.collection.ID)
+	return unawareCount >= ledger.MinOmittingQuorum && slices.Contains(header.Dependencies, w.collection.ID)
 }
 
 func (w *worker) getBase() *wire.Snapshot { return w.store.GetBase(uint64(w.collection.ID)) }

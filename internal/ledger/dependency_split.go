@@ -40,7 +40,7 @@ func (c *Change) GetSplitEvidence() *SplitEvidence {
 
 func (c *Change) parseSplitEvidence() error {
 	var extension wire.SplitExtension
-	if !c.GetFormat().GetRules().AdoptsAfterRemoval {
+	if !c.GetFormat().GetRules().RecordsDependencySplits {
 		return nil
 	}
 	if err := extension.UnmarshalVT(c.Encoded); err != nil || extension.Evidence == nil {
@@ -80,7 +80,7 @@ func (e *SplitEvidence) buildSplit(parent *Header) *wire.DependencySplit {
 
 // isApplicable requires an approver and an omitted member that no split of parent separates yet.
 func (e *SplitEvidence) isApplicable(parent *Header) bool {
-	if !parent.GetRules().AdoptsAfterRemoval || parent.IsClosed() || !slices.Contains(parent.Dependencies, e.Dependency) ||
+	if !parent.GetRules().RecordsDependencySplits || parent.IsClosed() || !slices.Contains(parent.Dependencies, e.Dependency) ||
 		len(parent.Membership.GetDependencySplits()) >= maxDependencySplitCount {
 		return false
 	}

@@ -60,6 +60,8 @@ type Rules struct {
 	HasVersionHolds bool
 	// HasJoiningMembers: two members that add a third remain a quorum until that one has changed its seat.
 	HasJoiningMembers bool
+	// RecordsDependencySplits: a change may record that a dependency has omitted some of the members, which ends the reads of it.
+	RecordsDependencySplits bool
 
 	// Decryption and authentication.
 

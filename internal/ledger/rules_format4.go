@@ -15,6 +15,7 @@ func buildFormat4Rules() Rules {
 	rules.AdoptsAfterRemoval = true
 	rules.HasVersionHolds = true
 	rules.HasJoiningMembers = true
+	rules.RecordsDependencySplits = true
 
 	// Decryption and authentication.
 

@@ -13,8 +13,27 @@ import (
 )
 
 // The removed members b, c and d are a quorum of the dependent, in which they can still read the collection.
-func TestKnownBugRemovedMembersInDependentBlockErasure(t *testing.T) {
+func TestRemovedMembersInDependentDelayNoErasure(t *testing.T) {
 	s := startSingleNodeTiers(t, ledger.CurrentFormat, "a+b+c+d+e+f+g", "a+b+c+d")
+	all, dependent, executor := s.FindCollection("a+b+c+d+e+f+g"), s.FindCollection("a+b+c+d"), firstCluster.Executor(0)
+	s.commitBlocks(all, 1)
+	s.removeAllBut(all, 1, 5, 6, 7)
+	s.retainVersions(2*time.Second, 1, 5, 6, 7)
+	waitUntilErased := func() {
+		s.commitBlocks(all, 1)
+		position := s.getCommittedTip(all).GetLastPosition()
+		s.requireNoError(s.RunUntil(4*time.Minute, "the erasure", func() bool { return s.getStatus(executor, all).ErasedPosition >= position }))
+	}
+	waitUntilErased()
+	s.requireApplied(s.submitAdd(2, dependent, 0))
+	s.requireApplied(s.submitAdd(1, dependent, 0))
+	s.closeAlone(1, dependent)
+	waitUntilErased()
+}
+
+// Format 3 has no splits.
+func TestKnownBugRemovedMembersInDependentBlockErasure(t *testing.T) {
+	s := startSingleNodeTiers(t, ledger.Format3, "a+b+c+d+e+f+g", "a+b+c+d")
 	all, dependent, executor := s.FindCollection("a+b+c+d+e+f+g"), s.FindCollection("a+b+c+d"), firstCluster.Executor(0)
 	s.commitBlocks(all, 1)
 	s.removeAllBut(all, 1, 5, 6, 7)
