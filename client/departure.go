@@ -8,6 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"pinegate.example/cordon/internal/channel"
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
@@ -53,6 +56,9 @@ func (c *Client) announceDeparture(ctx context.Context, source installedEnd, dep
 		} else {
 			argument := wire.Encode(&wire.MessageDelivery{Address: source.GetAddress(), Attestation: departure})
 			c.submitDeliveries(ctx, source.target, []Operation{Call(source.contract, contract.DepartureFunction, argument)}, results[:])
+			if results[0].err == nil {
+				_, results[0].err = c.findDeparture(ctx, source) // A refund takes its keys from the cached departure.
+			}
 		}
 		return make([]*wire.MessageAttestation, len(requests)), results[0].err
 	})
@@ -125,9 +131,6 @@ func (t *transfer) refundAfterDeparture(ctx context.Context, source installedEnd
 	if err == nil && !bytes.Equal(sent.Id, id) {
 		return blocked
 	}
-	if err == nil && sent.SentPosition != 0 {
-		t.sentPosition, t.hasAttestationMarkers = sent.SentPosition, true
-	}
 	ownBit := source.GetSignerBit(c.GetCompany())
 	if err == nil && (sent.RejectionSigners&ownBit == 0 || time.Since(t.deliveredAt) > redeliveryInterval) {
 		if err = c.announceDeparture(ctx, source, departure); err == nil {
@@ -156,18 +159,30 @@ func (t *transfer) requestRefund(ctx context.Context, source installedEnd, sent 
 	}, nil)
 }
 
-// findRefund takes the end of a settled message of which the company's copy of the destination has no verdict.
-// It returns departureRefund if the company has certainly never attested the message, and otherwise nil.
-func (t *transfer) findRefund(ctx context.Context, source installedEnd) (*wire.MessageRecord, error) {
-	departure, err := t.owner.findDeparture(ctx, source)
-	if departure == nil || t.sentPosition <= departure.LastAttestedPosition {
-		return nil, err
-	}
-	// A message of format 3 has no marker, and a restore may have lost its verdict.
-	if !t.hasAttestationMarkers && t.destination.precedesRestart(1) {
+// findRefund takes a settled message of source. It returns refund if a departure has ruled out that message's acceptance, and otherwise nil.
+func (t *transfer) findRefund(ctx context.Context, source installedEnd, refund *wire.MessageRecord) (*wire.MessageRecord, error) {
+	if !source.target.getFormat().GetRules().RefundsAfterDeparture {
 		return nil, nil
 	}
-	return departureRefund, nil
+	key := string(channel.BuildRefundKey(t.getID()))
+	for _, err := range t.owner.Scan(ctx, Query{Collection: source.target.Name, End: key + "\x00", readsMessages: true}, key) {
+		if err != nil {
+			return nil, fmt.Errorf("read collection %q: %w", source.target.Name, err)
+		}
+		return refund, nil
+	}
+	return nil, nil
+}
+
+// addMarkerOptions returns options, which may be nil, with the keys that let the cached departures count in a rejection for source.
+func (c *Client) addMarkerOptions(source installedEnd, options *wire.DeliveryOptions) *wire.DeliveryOptions {
+	companies := contract.ListMarkingCompanies(&source.target.contracts.snapshot.Load().manifest, source.GetAddress())
+	if len(companies) == 0 {
+		return options
+	}
+	extended := &wire.DeliveryOptions{MarkingCompanies: companies, ShardCount: uint32(c.engine.directory.ShardCount)}
+	proto.Merge(extended, options)
+	return extended
 }
 
 // attestRefund returns the source's attestation that the company has departed without attesting the message with outboxKey.

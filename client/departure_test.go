@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -65,7 +66,7 @@ func TestSourceRefundsOnlyUnattestedMessagesAfterDeparture(t *testing.T) {
 	})
 }
 
-// With one shard, the departure reads its markers before the section that has the query.
+// With one shard, a refund loads its marker before the section that has the query, and the query of a refund reads the parent block.
 func TestAttestationInTheBlockOfTheDeparturePreventsRefund(t *testing.T) {
 	require.SkipIfShort(t)
 	t.Parallel()
@@ -80,15 +81,20 @@ func TestAttestationInTheBlockOfTheDeparturePreventsRefund(t *testing.T) {
 		key := channel.FormatOutboxKey(sent.Address, sent.Name)
 		argument := wire.Encode(&wire.MessageDelivery{Address: source.GetAddress(), Attestation: require.Value(c.readDeparture(ctx, source, destination, key))})
 		departure := Transaction{Collection: sourceName, Operations: []Operation{Call("lots", contract.DepartureFunction, argument)}}
+		record := require.Value(c.scanMessageRecord(ctx, source.target, key))
+		rejection := &wire.MessageDelivery{Address: source.GetAddress(), Nonce: record.Nonce, Data: record.Data, Name: sent.Name, Verdict: wire.MessageVerdict_MESSAGE_VERDICT_REJECTED}
+		refund := buildDeliveryCall(source, rejection, &wire.DeliveryOptions{MarkingCompanies: []uint32{uint32(signerID)}, ShardCount: 1})
 		// Each refused attempt doubles the client's hint of the steps, so that the next one executes in its first block.
-		for range 6 {
-			require.Value(c.Submit(ctx, Transaction{Collection: sourceName, Operations: append(departure.Operations, RequireExists("absent"))}))
+		for _, operation := range slices.Repeat([]Operation{departure.Operations[0], refund}, 6) {
+			require.Value(c.Submit(ctx, Transaction{Collection: sourceName, Operations: []Operation{operation, RequireExists("absent")}}))
 		}
 
 		release, attestations := s.holdSubmissionsAfter(c, 0, 0), make(chan *wire.MessageAttestation, 1)
-		// An idle leader proposes the first submission alone.
-		submitAsync(ctx, c, Transaction{Collection: sourceName, Operations: []Operation{Put("first", nil)}})
-		time.Sleep(50 * time.Millisecond)
+		// An idle leader proposes the first submissions without the others.
+		for range 2 {
+			submitAsync(ctx, c, Transaction{Collection: sourceName, Operations: []Operation{Put("first", nil)}})
+			time.Sleep(50 * time.Millisecond)
+		}
 		go func() {
 			found, _ := c.readMessageRecord(ctx, source.target, key)
 			attestations <- found.attestation
@@ -96,9 +102,19 @@ func TestAttestationInTheBlockOfTheDeparturePreventsRefund(t *testing.T) {
 		time.Sleep(50 * time.Millisecond)
 		recorded := submitAsync(ctx, c, departure)
 		time.Sleep(50 * time.Millisecond)
+		refunded, refundPages := submitAsync(ctx, c, Transaction{Collection: sourceName, Operations: []Operation{refund}}), make(chan *wire.QueryPage, 1)
+		go func() {
+			answer, _ := c.queryMessageRecords(ctx, source.target, 0, source.BuildDepartureKey(), key)
+			refundPages <- answer.Page
+		}()
+		time.Sleep(50 * time.Millisecond)
 		release()
 		if s.requireStatus(<-recorded, StatusApplied); <-attestations == nil {
 			s.t.Fatal("the query has not preceded the departure")
+		}
+		s.requireStatus(<-refunded, StatusApplied)
+		if page := <-refundPages; page == nil || len(slices.Concat(page.MessagePaths...)) > 0 {
+			s.t.Error("the query of the refund has failed or has a path, expected a page without one")
 		}
 		s.requireDelivery(shipment, MessagePending, ErrMinorityClosure)
 	})
@@ -117,5 +133,65 @@ func TestSettledMessageFromBeforeTheLastAttestationIsNotReportedAsRefunded(t *te
 		if message := require.Value(s.companyClients[signerID].DeliverMessage(s.newContext(time.Minute), accepted)); message.Status != MessageSettled {
 			s.t.Errorf("the message is %s, expected settled", message.Status)
 		}
+	})
+}
+
+// Neither the delivery of a later message nor the retry of a settled one marks another message.
+func TestLaterDeliveryPreventsNoRefundAfterDeparture(t *testing.T) {
+	for _, collection := range []string{destinationName, sourceName} {
+		t.Run(collection, func(t *testing.T) {
+			runWithOneAndTwoShards(t, func(s *supplyChain) {
+				shipments := []*Receipt{s.shipLot("{tag} undelivered"), s.shipLot("{tag} later")}
+				for range 2 {
+					s.requireDelivery(shipments[1], MessageAccepted, nil)
+				}
+				s.removeSigner(collection)
+				c := s.companyClients[makerID]
+				if collection == destinationName {
+					s.closeCollection(destinationName, signerID)
+					c = s.companyClients[signerID]
+				}
+				for range 2 { // The second round finds the refund of the first.
+					if messages := require.Value(c.DeliverMessages(s.newContext(time.Minute), shipments[0])); messages[0].Status != MessageRejected {
+						s.t.Errorf("the message is %s, expected rejected", messages[0].Status)
+					}
+				}
+				s.requireLot(makerID, "{tag} undelivered", "here absent")
+				s.requireLot(makerID, "{tag} later", "gone here")
+			})
+		})
+	}
+}
+
+// The second message has the marker's key of the first, which was rejected.
+func TestMarkerOfReusedNameCountsOnlyForItsMessage(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	runSupplyChain(t, ledger.CurrentFormat, 0, func(s *supplyChain) {
+		s.rejectLots()
+		for _, lot := range []string{"bad unattested", "bad attested"} {
+			s.requireDelivery(s.shipLot(lot), MessageRejected, nil)
+		}
+		unattested, attested := s.callSource("ship", "bad unattested"), s.callSource("ship", "bad attested")
+		if s.queryAttestation(attested) || !s.queryAttestation(attested) {
+			s.t.Error("expected an attestation from the second query alone")
+		}
+		s.removeSigner(destinationName)
+		s.closeCollection(destinationName, signerID)
+		s.requireDelivery(unattested, MessageRejected, nil)
+		s.requireDelivery(attested, MessagePending, ErrMinorityClosure)
+	})
+}
+
+// A relay of v0.3.0 asks for the attestation without checking the destination first.
+func TestKnownBugOldRelayPreventsRefundAfterDeparture(t *testing.T) {
+	t.Parallel()
+	runSupplyChain(t, ledger.CurrentFormat, 0, func(s *supplyChain) {
+		s.removeSigner(destinationName)
+		s.closeCollection(destinationName, signerID)
+		shipment := s.shipLot("lot")
+		s.queryAttestation(shipment)
+		_, err := s.deliverLot(shipment, time.Minute)
+		require.ExpectFailure(s.t, err, "closed by a minority")
 	})
 }

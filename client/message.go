@@ -48,8 +48,6 @@ type Message struct {
 
 	// address is that of the sending end, in hexadecimal.
 	address string
-	// sentPosition is that of the sending transaction, or zero if it is unknown.
-	sentPosition uint64
 }
 
 // IsSentMessage reports whether ctx.send has emitted e.
@@ -113,7 +111,7 @@ func (c *Client) DeliverMessages(ctx context.Context, receipt *Receipt) ([]Messa
 	for _, event := range receipt.Events {
 		if sent := event.parseSentMessage(); sent.Address != "" {
 			messages = append(messages, Message{
-				Collection: receipt.ID.Collection, Channel: sent.Channel, Name: sent.Name, ID: sent.ID, address: sent.Address, sentPosition: receipt.ID.Position,
+				Collection: receipt.ID.Collection, Channel: sent.Channel, Name: sent.Name, ID: sent.ID, address: sent.Address,
 			})
 		}
 	}

@@ -50,8 +50,8 @@ func (c *Client) newTransfer(collection string, record Record) *transfer {
 	var stored wire.MessageRecord
 	_ = stored.UnmarshalVTUnsafe(record.Data) // Executors have encoded it.
 	address, name := channel.ParseOutboxKey(record.Key)
-	return &transfer{owner: c, hasAttestationMarkers: stored.SentPosition != 0, Message: Message{
-		address: address, Collection: collection, Name: name, ID: hex.EncodeToString(stored.Id), Status: MessagePending, sentPosition: stored.SentPosition,
+	return &transfer{owner: c, Message: Message{
+		address: address, Collection: collection, Name: name, ID: hex.EncodeToString(stored.Id), Status: MessagePending,
 	}}
 }
 

@@ -47,10 +47,13 @@ func (c *Client) announceRemovals(ctx context.Context, source installedEnd) erro
 				return requests, err
 			}
 		}
-		removal := &wire.SignerRemoval{Companies: snapshot.manifest.RemovedMembers, ShardCount: uint32(c.engine.directory.ShardCount)}
-		argument := wire.AppendEncoded(wire.Encode(&wire.MessageDelivery{Address: source.GetAddress()}), &wire.DeliveryOptions{Removal: removal})
+		options := &wire.DeliveryOptions{IsRemoval: true, ShardCount: uint32(c.engine.directory.ShardCount)}
+		argument := wire.AppendEncoded(wire.Encode(&wire.MessageDelivery{Address: source.GetAddress()}), options)
 		var results [1]deliveryResult
 		c.submitDeliveries(ctx, source.target, []Operation{Call(source.contract, contract.DepartureFunction, argument)}, results[:])
+		if results[0].err == nil {
+			_, results[0].err = c.loadContracts(ctx, source.target, time.Now()) // A refund takes its keys from the cached departures.
+		}
 		return requests, results[0].err
 	})
 	return err
@@ -88,20 +91,9 @@ func (t *transfer) refundAfterRemoval(ctx context.Context, source installedEnd) 
 
 // lookUpRemovalRefund sets the status of a settled message whose signers are all removed. It was refunded if one has never attested it.
 func (t *transfer) lookUpRemovalRefund(ctx context.Context, source installedEnd) error {
-	snapshot, err := t.owner.loadContracts(ctx, source.target, time.Now())
-	if err != nil {
-		t.Status = MessagePending
-		return err
+	refund, err := t.findRefund(ctx, source, removalRefund)
+	if t.Status = MessagePending; err == nil {
+		t.setFinalStatus(refund)
 	}
-	t.Status = MessageSettled
-	for _, signer := range source.Signers {
-		// A message of format 3 has no marker. One that follows a marker was sent in format 4.
-		departure := snapshot.findDeparture(source, signer)
-		hasMarkers := t.hasAttestationMarkers || source.target.Format.GetRules().RefundsAfterDeparture ||
-			departure.GetLastAttestedPosition() > 0 && !source.target.precedesRestart(1)
-		if departure != nil && hasMarkers && t.sentPosition > departure.LastAttestedPosition {
-			t.setFinalStatus(removalRefund)
-		}
-	}
-	return nil
+	return err
 }

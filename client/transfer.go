@@ -38,8 +38,6 @@ type transfer struct {
 	deliveredAt time.Time
 	// deliveredReason is the reason of the rejection in the first delivery that showed one.
 	deliveredReason string
-	// hasAttestationMarkers is set once the source's record has shown that the message was sent in format 4 or later.
-	hasAttestationMarkers bool
 }
 
 func (t *transfer) complete(ctx context.Context) error {
@@ -223,7 +221,7 @@ func (t *transfer) lookUpSettlement(ctx context.Context) (isSettled bool, _ erro
 		received, err = c.scanMessageRecord(ctx, t.destination, channel.BuildInboxKey(t.getID()))
 	}
 	if err == nil && received.Verdict == wire.MessageVerdict_MESSAGE_VERDICT_UNSPECIFIED {
-		received, err = t.findRefund(ctx, source)
+		received, err = t.findRefund(ctx, source, departureRefund)
 	}
 	if err != nil && !errors.Is(err, ErrUnknownChannel) {
 		return false, err

@@ -15,8 +15,12 @@ import (
 const (
 	// departurePrefix is that of no record. A get of such a key asks a copy to attest its owner's departure.
 	departurePrefix = KeyPrefix + "d"
-	// attestationMarkerPrefix is that of the records whose position is that of a company's last query for an attestation.
+	// attestationMarkerPrefix is that of the empty records whose position is that of a company's query for the attestation of one message.
 	attestationMarkerPrefix = KeyPrefix + "a"
+	// refundPrefix is that of the empty records of the messages that a departed signer has never attested.
+	refundPrefix = KeyPrefix + "r"
+	// markerDigestBytes is how much of the hash of an outbox key a marker's key has. A collision only prevents a refund.
+	markerDigestBytes = 16
 )
 
 // BuildDepartureKey returns the key whose attestation shows that a signer has departed from e.
@@ -37,20 +41,31 @@ func (e *End) ComputePeerDepartureLeaf() ledger.Hash {
 	return ComputeDepartureLeaf(hex.AppendEncode([]byte(departurePrefix), e.key.PeerAddress))
 }
 
-// BuildAttestationMarkerKey returns a key on shard. Its record has the position at which company last asked that shard to
-// attest a message from the end with the hexadecimal address. The empty address stands for all ends that are not installed.
-func BuildAttestationMarkerKey(company ledger.CompanyID, address string, shard, shardCount int) []byte {
+// BuildShardKey returns a key on shard that has no record. Every key with that prefix is on shard too.
+func BuildShardKey(shard, shardCount int) []byte {
 	for tag := 0; ; tag++ {
 		if key := fmt.Appendf(nil, "%s{%d}", attestationMarkerPrefix, tag); ledger.ComputeShard(key, shardCount) == shard {
-			return fmt.Appendf(key, "%d/%s", company, address)
+			return key
 		}
 	}
 }
 
-// FindRefundLeaf returns the leaf of the rejection of an open message, if the signer of departure has never attested that message.
-func FindRefundLeaf(departure *wire.SignerDeparture, encodedRecord []byte) (leaf ledger.Hash, found bool) {
+// BuildAttestationMarkerKey returns a key on the shard of outboxKey. If company has asked for an attestation
+// while a message was open under outboxKey, the position of that key's record is above the message's.
+func BuildAttestationMarkerKey(company ledger.CompanyID, outboxKey []byte, shardCount int) []byte {
+	digest := hashFields("attestation-marker", outboxKey)
+	return fmt.Appendf(BuildShardKey(ledger.ComputeShard(outboxKey, shardCount), shardCount), "%d/%x", company, digest[:markerDigestBytes])
+}
+
+// BuildRefundKey returns the key whose record shows that a departure has ruled out the acceptance of a message.
+func BuildRefundKey(messageID []byte) []byte {
+	return hex.AppendEncode([]byte(refundPrefix), messageID)
+}
+
+// FindRefundLeaf returns the leaf of the rejection of an open message, if it was sent after markerPosition.
+func FindRefundLeaf(encodedRecord []byte, markerPosition uint64) (leaf ledger.Hash, found bool) {
 	var record wire.MessageRecord
-	if record.UnmarshalVTUnsafe(encodedRecord) != nil || record.SentPosition <= departure.LastAttestedPosition {
+	if record.UnmarshalVTUnsafe(encodedRecord) != nil || record.SentPosition <= markerPosition {
 		return leaf, false
 	}
 	return ComputeLeaf(record.Id, wire.MessageVerdict_MESSAGE_VERDICT_REJECTED), true

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"slices"
 
 	"pinegate.example/cordon/internal/channel"
@@ -12,30 +13,52 @@ import (
 )
 
 // A destination accepts a message only with every signer's attestation, and each attestation answers a query in the source's log.
-// With Rules.RefundsAfterDeparture, such a query writes a marker. A departure copies the highest position of its signer's
-// markers into the registry, and no later query of that signer is answered. The signer has therefore never attested a
-// message that was sent after that position, which counts as its attestation of a rejection.
+// With Rules.RefundsAfterDeparture, such a query writes a marker for each open message that it names, and no query of a signer is
+// answered after its departure. A departed signer has therefore never attested a message without its marker, which
+// counts as its attestation of a rejection.
+
+// maxAttestedKeyCount bounds the sent messages in one query, whose markers no budget covers. It is the batch size of every SDK.
+const maxAttestedKeyCount = 32
 
 // DepartureFunction is the function of a call that records a signer's departure from the other end of a channel.
 // Its argument is a MessageDelivery with only an address and an attestation. It declares a key on every shard, so all execute it.
 const DepartureFunction = "@depart"
 
-// listDepartureKeys returns the signer's attestation markers on all shards, and last the key of its release key's generation.
+// listDepartureKeys returns a key on each shard, and last the key of the generation of the attestation's release key, if there is one.
 func (d *delivery) listDepartureKeys() (keys [][]byte) {
-	if d.options.Removal != nil {
-		return d.listRemovalKeys()
+	shardCount := len(d.Attestation.GetFirstReleaseKeys())
+	if d.options.IsRemoval {
+		shardCount = int(d.options.ShardCount)
 	}
-	company := ledger.CompanyID(d.Attestation.GetCompany())
-	return append(d.listMarkerKeys(company, len(d.Attestation.GetFirstReleaseKeys())), channel.BuildGenerationKey(company, d.Attestation.GetShard()))
+	for shard := range shardCount {
+		keys = append(keys, channel.BuildShardKey(shard, shardCount))
+	}
+	if d.options.IsRemoval {
+		return keys
+	}
+	return append(keys, channel.BuildGenerationKey(ledger.CompanyID(d.Attestation.GetCompany()), d.Attestation.GetShard()))
 }
 
-func (d *delivery) listMarkerKeys(company ledger.CompanyID, shardCount int) (keys [][]byte) {
-	for shard := range shardCount {
-		for _, address := range [...]string{hex.EncodeToString(d.end.GetAddress()), ""} {
-			keys = append(keys, channel.BuildAttestationMarkerKey(company, address, shard, shardCount))
+// listRefundKeys returns the marker of d's message for each of its marking companies, and last the key of its refund, or no key at all.
+func (d *delivery) listRefundKeys() (keys [][]byte) {
+	if len(d.options.MarkingCompanies) == 0 {
+		return nil
+	}
+	for _, company := range d.options.MarkingCompanies {
+		keys = append(keys, channel.BuildAttestationMarkerKey(ledger.CompanyID(company), d.recordKey, int(d.options.ShardCount)))
+	}
+	return append(keys, channel.BuildRefundKey(d.messageID))
+}
+
+// ListMarkingCompanies returns DeliveryOptions.MarkingCompanies for a rejection of a message from the end with address.
+func ListMarkingCompanies(manifest *wire.ContractManifest, address []byte) (companies []uint32) {
+	for _, departure := range manifest.Departures {
+		if bytes.Equal(departure.Address, address) {
+			companies = append(companies, departure.MarkingCompanies...)
 		}
 	}
-	return keys
+	slices.Sort(companies)
+	return slices.Compact(companies)
 }
 
 // executeDeparture is runOperation for a call of DepartureFunction.
@@ -52,7 +75,7 @@ func (e *execution) executeDeparture(call *wire.Call, result *wire.Result) *wire
 		return buildDeliveryRefusal(err)
 	}
 	references := e.consumeKeys(len(call.Keys))
-	if result.Values = append(result.Values, &wire.Value{}); d.options.Removal != nil {
+	if result.Values = append(result.Values, &wire.Value{}); d.options.IsRemoval {
 		return e.executeRemoval(d, registry, references)
 	}
 	if len(d.Attestation.GetFirstReleaseKeys()) != registry.directory.ShardCount {
@@ -61,7 +84,7 @@ func (e *execution) executeDeparture(call *wire.Call, result *wire.Result) *wire
 	if !e.areMessageRecords(references, d.listDepartureKeys()) {
 		return buildDeliveryRefusal(errKeyMismatch)
 	}
-	company, markerReferences := registry.directory.FindCompany(ledger.CompanyID(e.Caller.Company)), references[:len(references)-1]
+	company := registry.directory.FindCompany(ledger.CompanyID(e.Caller.Company))
 	releaseKey, _, refusal := e.resolveReleaseKey(d, company, references[len(references)-1])
 	if refusal == nil {
 		refusal = e.verifyAttestation(d.Attestation, releaseKey, d.end.ComputePeerDepartureLeaf())
@@ -69,19 +92,16 @@ func (e *execution) executeDeparture(call *wire.Call, result *wire.Result) *wire
 	if refusal != nil {
 		return refusal
 	}
-	e.recordDeparture(registry, &wire.SignerDeparture{Address: bytes.Clone(d.end.GetAddress()), Signer: company.Name}, markerReferences)
+	e.recordDeparture(registry, &wire.SignerDeparture{Address: bytes.Clone(d.end.GetAddress()), Signer: company.Name, MarkingCompanies: []uint32{uint32(company.ID)}})
 	return nil
 }
 
-// recordDeparture returns registry with departure, unless it has one of that signer. markerReferences are those of the signer's markers.
-func (e *execution) recordDeparture(registry *Registry, departure *wire.SignerDeparture, markerReferences []uint16) *Registry {
+// recordDeparture returns registry with departure, unless it has one of that signer.
+func (e *execution) recordDeparture(registry *Registry, departure *wire.SignerDeparture) *Registry {
 	if registry.hasDeparted(departure.Signer, departure.Address) {
 		return registry
 	}
-	departure.LastAttestedPosition = e.Restarts.GetPosition() // A restart may have lost markers.
-	for _, reference := range markerReferences {
-		departure.LastAttestedPosition = max(departure.LastAttestedPosition, e.records[reference].GetPosition())
-	}
+	departure.Position, departure.RestartPosition = e.Position, e.Restarts.GetPosition()
 	e.nextRegistry = new(*registry)
 	e.nextRegistry.manifest = &wire.ContractManifest{
 		Contracts: registry.manifest.Contracts, ApprovalBases: registry.manifest.ApprovalBases,
@@ -95,12 +115,17 @@ func (r *Registry) hasDeparted(signer string, address []byte) bool {
 	return slices.ContainsFunc(r.manifest.Departures, func(d *wire.SignerDeparture) bool { return d.Signer == signer && bytes.Equal(d.Address, address) })
 }
 
-// findNonattestingSigners returns the bits of the departed signers of end that have never attested its open message record.
-func (env *Environment) findNonattestingSigners(end *channel.End, record *wire.MessageRecord) (signerBits uint64) {
-	for _, departure := range env.Registry.manifest.Departures {
-		mayLackMarker := departure.IsRemoval && slices.Contains(env.RemovedMembers, record.SendingCompany)
-		if bytes.Equal(departure.Address, end.GetAddress()) && record.SentPosition > departure.LastAttestedPosition && !mayLackMarker {
-			signerBits |= end.GetSignerBit(departure.Signer)
+// findNonattestingSigners returns the bits of the departed signers that have never attested the open message record of d.
+// A departure counts only if d has declared all of its markers.
+func (e *execution) findNonattestingSigners(d *delivery, record *wire.MessageRecord) (signerBits uint64) {
+	mayHaveAttested := func(company uint32) bool {
+		index := slices.Index(d.options.MarkingCompanies, company)
+		return index < 0 || e.records[d.refundReferences[index]].GetPosition() >= record.SentPosition
+	}
+	for _, departure := range e.Registry.manifest.Departures {
+		mayLackMarker := record.SentPosition <= departure.RestartPosition || departure.IsRemoval && slices.Contains(e.RemovedMembers, record.SendingCompany)
+		if bytes.Equal(departure.Address, d.end.GetAddress()) && !mayLackMarker && !slices.ContainsFunc(departure.MarkingCompanies, mayHaveAttested) {
+			signerBits |= d.end.GetSignerBit(departure.Signer)
 		}
 	}
 	return signerBits
@@ -111,7 +136,7 @@ func (t *Transaction) AsksForAttestations() bool { return t.UsesMessages && t.Qu
 
 // FindRefundDeparture takes a query that AsksForAttestations. It returns the caller's departure from the other end of a channel if
 // the query has the departure key of this end, and then the key of one of its messages. The cluster attests the rejection of
-// that message instead, provided that it was sent after the departure's last attested position.
+// that message instead, provided that the caller has never attested it.
 func (t *Transaction) FindRefundDeparture(env *Environment) *wire.SignerDeparture {
 	keys, signer := t.Query.GetGet().GetKeys(), env.Registry.directory.FindCompany(ledger.CompanyID(env.Caller.Company)).Name
 	if len(keys) != 2 || len(env.Registry.manifest.Departures) == 0 {
@@ -129,12 +154,11 @@ func (t *Transaction) FindRefundDeparture(env *Environment) *wire.SignerDepartur
 	return nil
 }
 
-// AdmitAttestations takes a query that AsksForAttestations on shard. It returns the keys of the markers that the caller
-// must write at the query's position, or else its refusal.
-func (t *Transaction) AdmitAttestations(env *Environment, shard int, isClosedByMinority bool) (markerKeys [][]byte, refusal *wire.Result) {
+// AdmitAttestations takes a query that AsksForAttestations. It returns the indexes of the keys whose open
+// messages the caller must mark at the query's position, or else its refusal.
+func (t *Transaction) AdmitAttestations(env *Environment, isClosedByMinority bool) (outboxIndexes []int, refusal *wire.Result) {
 	registry, company := env.Registry, env.Registry.directory.FindCompany(ledger.CompanyID(env.Caller.Company))
-	isMarked := map[string]bool{}
-	for _, key := range t.Query.GetGet().GetKeys() {
+	for index, key := range t.Query.GetGet().GetKeys() {
 		if address, isDeparture := channel.ParseDepartureKey(key); isClosedByMinority && env.Rules.AttestsOnlyCommonState {
 			if !isDeparture || !registry.isChannelInstalled[string(address)] {
 				return nil, buildRefusal(wire.Reason_REASON_COLLECTION_CLOSED, "")
@@ -147,14 +171,9 @@ func (t *Transaction) AdmitAttestations(env *Environment, shard int, isClosedByM
 		if decoded, _ := hex.DecodeString(address); registry.hasDeparted(company.Name, decoded) {
 			return nil, buildRefusal(wire.Reason_REASON_COLLECTION_CLOSED, "")
 		}
-		// One marker for all other addresses keeps a reader from storing records without a bound.
-		if !registry.isChannelInstalled[address] {
-			address = ""
-		}
-		if !isMarked[address] {
-			isMarked[address] = true
-			markerKeys = append(markerKeys, channel.BuildAttestationMarkerKey(company.ID, address, shard, registry.directory.ShardCount))
+		if outboxIndexes = append(outboxIndexes, index); len(outboxIndexes) > maxAttestedKeyCount {
+			return nil, buildRefusal(wire.Reason_REASON_RESULT_TOO_LARGE, fmt.Sprintf("the query names more than %d sent messages", maxAttestedKeyCount))
 		}
 	}
-	return markerKeys, nil
+	return outboxIndexes, nil
 }

@@ -2,6 +2,7 @@ package contract
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"pinegate.example/cordon/internal/channel"
@@ -15,8 +16,9 @@ func (c *channelEnd) queryAttestation(company uint32, key []byte, isClosedByMino
 	get := &wire.Query{Kind: &wire.Query_Get{Get: &wire.GetQuery{Keys: [][]byte{key}}}}
 	transaction := require.Value(Parse(wire.Encode(&wire.Transaction{IdempotencyKey: []byte("k"), Query: get, Inspection: &wire.Inspection{}})))
 	c.env.Position, c.env.Caller.Company = c.env.Position+1, company
-	markerKeys, refusal := transaction.AdmitAttestations(&c.env, 0, isClosedByMinority)
-	for _, markerKey := range markerKeys {
+	outboxIndexes, refusal := transaction.AdmitAttestations(&c.env, isClosedByMinority)
+	if len(outboxIndexes) > 0 {
+		markerKey := channel.BuildAttestationMarkerKey(ledger.CompanyID(company), key, 1)
 		c.records[fmt.Sprint(true, string(markerKey))] = &wire.Value{Exists: true, Position: c.env.Position}
 	}
 	return refusal == nil
@@ -30,8 +32,14 @@ func (c *channelEnd) submitDeparture(company uint32, end *channelEnd) string {
 
 func (c *channelEnd) requestRefund(message *wire.MessageRecord) {
 	c.t.Helper()
+	c.requestRefundWith(message, ListMarkingCompanies(c.env.Registry.manifest, c.GetAddress())...)
+}
+
+func (c *channelEnd) requestRefundWith(message *wire.MessageRecord, markingCompanies ...uint32) {
+	c.t.Helper()
 	refund := &wire.MessageDelivery{Address: c.GetAddress(), Nonce: message.Nonce, Data: message.Data, Name: "name", Verdict: rejected}
-	requirePrefix(c.t, c.submit(1, c.buildCall(DeliveryFunction, wire.Encode(refund))), "applied")
+	argument := wire.AppendEncoded(wire.Encode(refund), &wire.DeliveryOptions{MarkingCompanies: markingCompanies, ShardCount: 1})
+	requirePrefix(c.t, c.submit(1, c.buildCall(DeliveryFunction, argument)), "applied")
 }
 
 func TestRefundNeedsDepartureOrRejectionOfEverySigner(t *testing.T) {
@@ -88,8 +96,26 @@ func TestMessageThatMayBeAttestedIsNotRefunded(t *testing.T) {
 			requirePrefix(t, source.submitDeparture(1, destination), "applied")
 			requirePrefix(t, source.submitDeparture(2, destination), "applied")
 			source.requestRefund(message)
+			// A client cannot hide a marker by declaring only others.
+			for _, companies := range [][]uint32{nil, {1}, {1, 1}, {3}} {
+				source.requestRefundWith(message, companies...)
+			}
 			source.requireBalance("-5")
 		})
+	}
+}
+
+// A gateway declares the keys of any call that a user sends.
+func TestDeliveryWithInvalidShardCountDeclaresNoMarker(t *testing.T) {
+	source, _ := newChannelEnds(t)
+	for _, shardCount := range []uint32{0, math.MaxUint32} {
+		options := &wire.DeliveryOptions{IsRemoval: true, MarkingCompanies: []uint32{1}, ShardCount: shardCount}
+		argument := wire.AppendEncoded(wire.Encode(&wire.MessageDelivery{Address: source.GetAddress(), Data: []byte("5"), Verdict: rejected}), options)
+		for function, expectedCount := range map[string]int{DeliveryFunction: 2 + deliveryKeyCount, DepartureFunction: 1} {
+			if call := source.buildCall(function, argument); len(call.Keys) != expectedCount {
+				t.Errorf("%s with %d shards declares %d keys, expected %d", function, shardCount, len(call.Keys), expectedCount)
+			}
+		}
 	}
 }
 
@@ -107,15 +133,15 @@ func TestMinorityCopyAttestsOnlyDepartureFromItsOwnEnd(t *testing.T) {
 func TestRemovalCountsAsRejectionOnlyOfTheRemovedSigner(t *testing.T) {
 	source, _ := newChannelEnds(t)
 	message := source.sendAmount(5)
-	submitRemoval := func(companies ...uint32) string {
-		options := &wire.DeliveryOptions{Removal: &wire.SignerRemoval{Companies: companies, ShardCount: 1}}
+	submitRemoval := func(shardCount uint32) string {
+		options := &wire.DeliveryOptions{IsRemoval: true, ShardCount: shardCount}
 		return source.submit(1, source.buildCall(DepartureFunction, wire.AppendEncoded(wire.Encode(&wire.MessageDelivery{Address: source.GetAddress()}), options)))
 	}
 	const refused = "REASON_CONTRACT_FAILED the channel has no removed signer, or"
-	requirePrefix(t, submitRemoval(2), refused)
+	requirePrefix(t, submitRemoval(1), refused)
 	source.env.RemovedMembers = []uint32{2}
 	requirePrefix(t, submitRemoval(3), refused)
-	requirePrefix(t, submitRemoval(2), "applied")
+	requirePrefix(t, submitRemoval(1), "applied")
 	source.requestRefund(message)
 	source.requireBalance("-5")
 	source.deliver(message, rejected, 1)

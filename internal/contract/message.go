@@ -31,7 +31,7 @@ const (
 	// deliverySteps is the fixed charge of a delivery. Decoding and hashing add a step for deliveryBytesPerStep bytes.
 	deliverySteps        = 256
 	deliveryBytesPerStep = 8
-	// deliveryKeyCount is the length of the result of listRecordKeys, without the key of a nonce.
+	// deliveryKeyCount is the length of the result of listRecordKeys, without the keys of a nonce and of a refund.
 	deliveryKeyCount = 2
 	// maxDeliveryFieldCount bounds the memory of decoding a delivery.
 	maxDeliveryFieldCount = 16 + ledger.MaxShardCount
@@ -53,6 +53,8 @@ type delivery struct {
 	messageID []byte
 	recordKey []byte
 	options   wire.DeliveryOptions
+	// refundReferences are those of the result of listRefundKeys. Only an execution sets them.
+	refundReferences []uint16
 	// input has the handler and its argument.
 	input script.Call
 	// computedReason is the text of the handler's rejection in this delivery, if the message's record omits it.
@@ -66,7 +68,7 @@ func parseDelivery(call *wire.Call, program *script.Program) (*delivery, error) 
 		len(d.Data) > channel.MaxDataBytes || d.Verdict < undecided || d.Verdict > rejected {
 		return nil, errors.New("the delivery is malformed")
 	}
-	if d.options.UnmarshalVTUnsafe(encoded) != nil {
+	if d.options.UnmarshalVTUnsafe(encoded) != nil || !hasValidKeyOptions(&d.options) {
 		d.options.Reset()
 	}
 	index := slices.IndexFunc(program.Channels, func(end *channel.End) bool { return bytes.Equal(end.GetAddress(), d.Address) })
@@ -84,6 +86,12 @@ func parseDelivery(call *wire.Call, program *script.Program) (*delivery, error) 
 	return d, nil
 }
 
+// hasValidKeyOptions bounds the work of listing a delivery's keys, which a gateway also does for its users' calls.
+func hasValidKeyOptions(options *wire.DeliveryOptions) bool {
+	markerCount := len(options.MarkingCompanies)
+	return options.ShardCount <= ledger.MaxShardCount && markerCount <= ledger.MaxKeysPerTransaction && (markerCount == 0 || options.ShardCount > 0)
+}
+
 // isDelivery reports whether call, which may be nil, carries a signer's word instead of running an entry point.
 func isDelivery(call *wire.Call, rules *ledger.Rules) bool {
 	return call.GetFunction() == DeliveryFunction || call.GetFunction() == DepartureFunction && rules.RefundsAfterDeparture
@@ -91,7 +99,7 @@ func isDelivery(call *wire.Call, rules *ledger.Rules) bool {
 
 // listRecordKeys returns the keys that follow the handler's.
 func (d *delivery) listRecordKeys() [][]byte {
-	keys := [][]byte{d.recordKey}
+	keys := append(d.listRefundKeys(), d.recordKey)
 	if d.options.DeclaresNonce {
 		keys = append(keys, d.end.BuildNonceKey(d.Nonce))
 	}
@@ -133,11 +141,23 @@ func (e *execution) executeDelivery(call *wire.Call, result *wire.Result) *wire.
 		return buildDeliveryRefusal(errUndeclaredFollowUp)
 	}
 	d.options.DeclaresNonce = needsNonce
+	if d.Verdict != rejected || !e.Rules.RefundsAfterDeparture {
+		d.options.MarkingCompanies = nil
+	}
+	markerCount := len(d.options.MarkingCompanies)
+	if markerCount > 0 && (markerCount > len(call.Keys) || int(d.options.ShardCount) != e.Registry.directory.ShardCount) {
+		return buildDeliveryRefusal(errKeyMismatch)
+	}
 	references, recordKeys := e.consumeKeys(len(call.Keys)), d.listRecordKeys()
 	handlerKeyCount := max(len(references)-len(recordKeys), 0)
 	if !e.areMessageRecords(references[handlerKeyCount:], recordKeys) {
 		return buildDeliveryRefusal(errKeyMismatch)
 	}
+	recordIndex := handlerKeyCount
+	if markerCount > 0 {
+		recordIndex += markerCount + 1
+	}
+	d.refundReferences = references[handlerKeyCount:recordIndex]
 	// A rejection without an attestation adds no signer, so it settles only a message that departures have made refundable.
 	var signerBit uint64
 	if d.Attestation != nil || d.Verdict != rejected || !e.Rules.RefundsAfterDeparture {
@@ -156,7 +176,7 @@ func (e *execution) executeDelivery(call *wire.Call, result *wire.Result) *wire.
 		signerBit = d.end.GetSignerBit(company.Name)
 	}
 
-	reference, record := references[handlerKeyCount], &wire.MessageRecord{}
+	reference, record := references[recordIndex], &wire.MessageRecord{}
 	_ = record.UnmarshalVTUnsafe(e.records[reference].GetData()) // Only this file and SendMessage write it.
 	runHandler := func() (*script.Error, *wire.Result) {
 		failure, refusal := e.runHandler(call, d.input, references[:handlerKeyCount], result)
@@ -170,7 +190,7 @@ func (e *execution) executeDelivery(call *wire.Call, result *wire.Result) *wire.
 	case d.Verdict != undecided:
 		refusal = e.settleMessage(d, signerBit, reference, record, runHandler)
 	case needsNonce:
-		refusal = e.receiveFollowUp(d, signerBit, reference, references[handlerKeyCount+1], record, runHandler)
+		refusal = e.receiveFollowUp(d, signerBit, reference, references[recordIndex+1], record, runHandler)
 	default:
 		refusal = e.receiveMessage(d, signerBit, reference, record, runHandler)
 	}
@@ -343,8 +363,9 @@ func (e *execution) settleMessage(d *delivery, signerBit uint64, reference uint1
 		return nil
 	}
 	signers, addedSigners := channel.SelectVerdictSigners(record, d.Verdict), signerBit
-	if d.Verdict == rejected {
-		addedSigners |= e.findNonattestingSigners(d.end, record)
+	if nonattesting := e.findNonattestingSigners(d, record); nonattesting&^*signers != 0 {
+		addedSigners |= nonattesting
+		e.records[d.refundReferences[len(d.refundReferences)-1]] = &wire.Value{Exists: true, Position: e.Position}
 	}
 	// No other member relies on a closed copy, so its owner's word is enough. A forwarded verdict waits
 	// for every signer, so that all copies which import the same files run the handlers in the same order.

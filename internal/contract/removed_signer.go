@@ -6,13 +6,12 @@ import (
 	"slices"
 
 	"pinegate.example/cordon/internal/channel"
-	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
 
 // A signer that is removed from a source can commit its last block alone, so the other members may lack the marker of its last query.
 // They have that block's parent. With Rules.RefundsAfterDeparture, a cluster therefore attests a message only if the parent's state has
-// a later marker, or if its own company has sent the message. Any member can then record a removed signer's departure.
+// its marker, or if its own company has sent the message. Any member can then record a removed signer's departure.
 
 // minRemovingMemberCount is the fewest members of which a majority can omit one.
 const minRemovingMemberCount = 3
@@ -22,26 +21,19 @@ func (env *Environment) NeedsEarlierMarkers() bool {
 	return env.Rules.RefundsAfterDeparture && len(env.Registry.collection.Committee)+len(env.AddedMembers) >= minRemovingMemberCount
 }
 
-// listRemovalKeys returns the attestation markers of the removed companies on all shards. An added member's executors
-// may not know which of them has a signer's name, so the markers of all count.
-func (d *delivery) listRemovalKeys() (keys [][]byte) {
-	for _, company := range d.options.Removal.Companies {
-		keys = append(keys, d.listMarkerKeys(ledger.CompanyID(company), int(d.options.Removal.ShardCount))...)
-	}
-	return keys
-}
-
 // executeRemoval is executeDeparture for the signers of d's channel that this collection has removed.
 func (e *execution) executeRemoval(d *delivery, registry *Registry, references []uint16) *wire.Result {
 	signers := ListNonmemberSigners(d.end, e.listMembers())
-	if removal := d.options.Removal; len(signers) == 0 || !slices.Equal(removal.Companies, e.RemovedMembers) || int(removal.ShardCount) != registry.directory.ShardCount {
-		return buildDeliveryRefusal(errors.New("the channel has no removed signer, or the call names other removed members or shards than the collection has"))
+	if len(signers) == 0 || len(e.RemovedMembers) == 0 || int(d.options.ShardCount) != registry.directory.ShardCount {
+		return buildDeliveryRefusal(errors.New("the channel has no removed signer, or the call names other shards than the collection has"))
 	}
-	if len(references) == 0 || !e.areMessageRecords(references, d.listRemovalKeys()) {
+	if !e.areMessageRecords(references, d.listDepartureKeys()) {
 		return buildDeliveryRefusal(errKeyMismatch)
 	}
+	// An added member's executors may not know which removed member has a signer's name, so the markers of all count.
 	for _, signer := range signers {
-		registry = e.recordDeparture(registry, &wire.SignerDeparture{Address: bytes.Clone(d.end.GetAddress()), Signer: signer, IsRemoval: true}, references)
+		departure := &wire.SignerDeparture{Address: bytes.Clone(d.end.GetAddress()), Signer: signer, IsRemoval: true, MarkingCompanies: slices.Clone(e.RemovedMembers)}
+		registry = e.recordDeparture(registry, departure)
 	}
 	return nil
 }

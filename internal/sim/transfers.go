@@ -151,7 +151,6 @@ func (c *Channel) submitCall(company ledger.CompanyID, end int, function string,
 		case result.Verdict == wire.Verdict_VERDICT_APPLIED:
 			onApplied()
 		case result.Reason == wire.Reason_REASON_COLLECTION_CLOSED:
-		case strings.Contains(result.Message, "other removed members"): // A further removal has overtaken RelayRemoval.
 		case !strings.Contains(result.Message, "was removed from the collection") && !strings.Contains(result.Message, "has left the other end"):
 			c.world.ReportViolation("%s of company %d in %s was refused: %s %s", function, company, name, result.Reason, result.Message)
 		}
@@ -181,8 +180,15 @@ func (c *Channel) RelayLot(signer ledger.CompanyID, lot Lot) {
 }
 
 func (c *Channel) submitDelivery(signer ledger.CompanyID, end int, function string, delivery *wire.MessageDelivery, onApplied func()) {
-	delivery.Address = c.ends[end].GetAddress()
-	c.submitCall(signer, end, function, fmt.Appendf(nil, "%q", base64.StdEncoding.EncodeToString(wire.Encode(delivery))), onApplied)
+	c.submitDeliveryWith(signer, end, function, delivery, nil, onApplied)
+}
+
+// submitDeliveryWith sets the shard count of options, unless that is nil.
+func (c *Channel) submitDeliveryWith(signer ledger.CompanyID, end int, function string, delivery *wire.MessageDelivery, options *wire.DeliveryOptions, onApplied func()) {
+	if delivery.Address = c.ends[end].GetAddress(); options != nil {
+		options.ShardCount = uint32(c.world.Parameters.ShardCount)
+	}
+	c.submitCall(signer, end, function, fmt.Appendf(nil, "%q", base64.StdEncoding.EncodeToString(wire.AppendEncoded(wire.Encode(delivery), options))), onApplied)
 }
 
 // readMessage calls onAttested only if the cluster of signer attests a record under key.
@@ -236,11 +242,9 @@ func (c *Channel) RelayDeparture(signer ledger.CompanyID, destination int) {
 	})
 }
 
-// RelayRemoval has member record that the end with the index source has removed the signers among removedMembers, and ask for all refunds.
-func (c *Channel) RelayRemoval(member ledger.CompanyID, source int, removedMembers []uint32) {
-	options := &wire.DeliveryOptions{Removal: &wire.SignerRemoval{Companies: removedMembers, ShardCount: uint32(c.world.Parameters.ShardCount)}}
-	argument := wire.AppendEncoded(wire.Encode(&wire.MessageDelivery{Address: c.ends[source].GetAddress()}), options)
-	c.submitCall(member, source, contract.DepartureFunction, fmt.Appendf(nil, "%q", base64.StdEncoding.EncodeToString(argument)), func() {
+// RelayRemoval has member record that the end with the index source has removed signers, and ask for all refunds.
+func (c *Channel) RelayRemoval(member ledger.CompanyID, source int) {
+	c.submitDeliveryWith(member, source, contract.DepartureFunction, &wire.MessageDelivery{}, &wire.DeliveryOptions{IsRemoval: true}, func() {
 		c.world.Counters["transfer/removal"]++
 		c.requestRefunds(member, source)
 	})
@@ -268,7 +272,11 @@ func (c *Channel) requestRefund(signer ledger.CompanyID, lot Lot) {
 		rows, err := query.AppendRows(nil, page)
 		if err == nil && len(rows) > 0 && string(rows[0].Key) == string(key) && sent.UnmarshalVT(rows[0].Data) == nil && len(sent.Nonce) > 0 {
 			rejection := &wire.MessageDelivery{Nonce: sent.Nonce, Data: sent.Data, Name: lot.Name, Verdict: wire.MessageVerdict_MESSAGE_VERDICT_REJECTED}
-			c.submitDelivery(signer, lot.Source, contract.DeliveryFunction, rejection, func() { c.world.Counters["transfer/refund-request"]++ })
+			options := &wire.DeliveryOptions{}
+			for index := range c.world.Consortium.Members {
+				options.MarkingCompanies = append(options.MarkingCompanies, uint32(index+1))
+			}
+			c.submitDeliveryWith(signer, lot.Source, contract.DeliveryFunction, rejection, options, func() { c.world.Counters["transfer/refund-request"]++ })
 		}
 	})
 }

@@ -374,8 +374,12 @@ type DeliveryOptions struct {
 	DeclaresNonce bool `protobuf:"varint,13,opt,name=declares_nonce,json=declaresNonce,proto3" json:"declares_nonce,omitempty"`
 	// Only in a forwarded verdict of a follow-up: the data of another signer's variant, whose verdict the attestation is.
 	AttestedData []byte `protobuf:"bytes,11,opt,name=attested_data,json=attestedData,proto3" json:"attested_data,omitempty"`
-	// Only in a departure, which then has no attestation, and is that of the signers that the called collection has removed.
-	Removal       *SignerRemoval `protobuf:"bytes,12,opt,name=removal,proto3" json:"removal,omitempty"`
+	// The call is a departure without an attestation: that of the signers that the called collection has removed.
+	IsRemoval bool `protobuf:"varint,12,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	// Only in a rejection for a source: the call also declares these companies' attestation markers of the message, and its refund record.
+	MarkingCompanies []uint32 `protobuf:"varint,9,rep,packed,name=marking_companies,json=markingCompanies,proto3" json:"marking_companies,omitempty"`
+	// With is_removal or marking_companies, whose keys depend on it.
+	ShardCount    uint32 `protobuf:"varint,10,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,61 +442,21 @@ func (x *DeliveryOptions) GetAttestedData() []byte {
 	return nil
 }
 
-func (x *DeliveryOptions) GetRemoval() *SignerRemoval {
+func (x *DeliveryOptions) GetIsRemoval() bool {
 	if x != nil {
-		return x.Removal
+		return x.IsRemoval
+	}
+	return false
+}
+
+func (x *DeliveryOptions) GetMarkingCompanies() []uint32 {
+	if x != nil {
+		return x.MarkingCompanies
 	}
 	return nil
 }
 
-// SignerRemoval has what the keys of such a departure depend on.
-type SignerRemoval struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// All removed members, ascending.
-	Companies     []uint32 `protobuf:"varint,1,rep,packed,name=companies,proto3" json:"companies,omitempty"`
-	ShardCount    uint32   `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SignerRemoval) Reset() {
-	*x = SignerRemoval{}
-	mi := &file_cordon_v1_channel_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SignerRemoval) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SignerRemoval) ProtoMessage() {}
-
-func (x *SignerRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_channel_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SignerRemoval.ProtoReflect.Descriptor instead.
-func (*SignerRemoval) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_channel_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *SignerRemoval) GetCompanies() []uint32 {
-	if x != nil {
-		return x.Companies
-	}
-	return nil
-}
-
-func (x *SignerRemoval) GetShardCount() uint32 {
+func (x *DeliveryOptions) GetShardCount() uint32 {
 	if x != nil {
 		return x.ShardCount
 	}
@@ -519,7 +483,7 @@ type MessageAttestation struct {
 
 func (x *MessageAttestation) Reset() {
 	*x = MessageAttestation{}
-	mi := &file_cordon_v1_channel_proto_msgTypes[5]
+	mi := &file_cordon_v1_channel_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +495,7 @@ func (x *MessageAttestation) String() string {
 func (*MessageAttestation) ProtoMessage() {}
 
 func (x *MessageAttestation) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_channel_proto_msgTypes[5]
+	mi := &file_cordon_v1_channel_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +508,7 @@ func (x *MessageAttestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageAttestation.ProtoReflect.Descriptor instead.
 func (*MessageAttestation) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_channel_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_channel_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MessageAttestation) GetCompany() uint32 {
@@ -626,16 +590,17 @@ const file_cordon_v1_channel_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x123\n" +
 	"\averdict\x18\x05 \x01(\x0e2\x19.cordon.v1.MessageVerdictR\averdict\x12?\n" +
-	"\vattestation\x18\x06 \x01(\v2\x1d.cordon.v1.MessageAttestationR\vattestation\"\xe2\x01\n" +
+	"\vattestation\x18\x06 \x01(\v2\x1d.cordon.v1.MessageAttestationR\vattestation\"\x9b\x02\n" +
 	"\x0fDeliveryOptions\x12,\n" +
 	"\x12omits_handler_keys\x18\x0f \x01(\bR\x10omitsHandlerKeys\x12!\n" +
 	"\fis_forwarded\x18\x0e \x01(\bR\visForwarded\x12%\n" +
 	"\x0edeclares_nonce\x18\r \x01(\bR\rdeclaresNonce\x12#\n" +
-	"\rattested_data\x18\v \x01(\fR\fattestedData\x122\n" +
-	"\aremoval\x18\f \x01(\v2\x18.cordon.v1.SignerRemovalR\aremoval\"N\n" +
-	"\rSignerRemoval\x12\x1c\n" +
-	"\tcompanies\x18\x01 \x03(\rR\tcompanies\x12\x1f\n" +
-	"\vshard_count\x18\x02 \x01(\rR\n" +
+	"\rattested_data\x18\v \x01(\fR\fattestedData\x12\x1d\n" +
+	"\n" +
+	"is_removal\x18\f \x01(\bR\tisRemoval\x12+\n" +
+	"\x11marking_companies\x18\t \x03(\rR\x10markingCompanies\x12\x1f\n" +
+	"\vshard_count\x18\n" +
+	" \x01(\rR\n" +
 	"shardCount\"\xf8\x01\n" +
 	"\x12MessageAttestation\x12\x18\n" +
 	"\acompany\x18\a \x01(\rR\acompany\x12\x14\n" +
@@ -663,26 +628,24 @@ func file_cordon_v1_channel_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_channel_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_channel_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_cordon_v1_channel_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_cordon_v1_channel_proto_goTypes = []any{
 	(MessageVerdict)(0),        // 0: cordon.v1.MessageVerdict
 	(*ChannelKey)(nil),         // 1: cordon.v1.ChannelKey
 	(*MessageRecord)(nil),      // 2: cordon.v1.MessageRecord
 	(*MessageDelivery)(nil),    // 3: cordon.v1.MessageDelivery
 	(*DeliveryOptions)(nil),    // 4: cordon.v1.DeliveryOptions
-	(*SignerRemoval)(nil),      // 5: cordon.v1.SignerRemoval
-	(*MessageAttestation)(nil), // 6: cordon.v1.MessageAttestation
+	(*MessageAttestation)(nil), // 5: cordon.v1.MessageAttestation
 }
 var file_cordon_v1_channel_proto_depIdxs = []int32{
 	0, // 0: cordon.v1.MessageRecord.verdict:type_name -> cordon.v1.MessageVerdict
 	0, // 1: cordon.v1.MessageDelivery.verdict:type_name -> cordon.v1.MessageVerdict
-	6, // 2: cordon.v1.MessageDelivery.attestation:type_name -> cordon.v1.MessageAttestation
-	5, // 3: cordon.v1.DeliveryOptions.removal:type_name -> cordon.v1.SignerRemoval
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 2: cordon.v1.MessageDelivery.attestation:type_name -> cordon.v1.MessageAttestation
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_channel_proto_init() }
@@ -696,7 +659,7 @@ func file_cordon_v1_channel_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_channel_proto_rawDesc), len(file_cordon_v1_channel_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

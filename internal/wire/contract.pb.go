@@ -346,10 +346,14 @@ type SignerDeparture struct {
 	// That of the end in this collection.
 	Address []byte `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Signer  string `protobuf:"bytes,2,opt,name=signer,proto3" json:"signer,omitempty"`
-	// The signer has attested no message that this end has sent after this position.
-	LastAttestedPosition uint64 `protobuf:"varint,3,opt,name=last_attested_position,json=lastAttestedPosition,proto3" json:"last_attested_position,omitempty"`
+	// That of the last restart, which may have lost the attestation markers of the messages before it.
+	RestartPosition uint64 `protobuf:"varint,3,opt,name=restart_position,json=restartPosition,proto3" json:"restart_position,omitempty"`
 	// This collection has removed the signer. It may also have attested each message that a removed member has sent.
-	IsRemoval     bool `protobuf:"varint,4,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	IsRemoval bool `protobuf:"varint,4,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	// The companies whose attestation markers count as the signer's.
+	MarkingCompanies []uint32 `protobuf:"varint,5,rep,packed,name=marking_companies,json=markingCompanies,proto3" json:"marking_companies,omitempty"`
+	// That of the transaction that has recorded the departure.
+	Position      uint64 `protobuf:"varint,6,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,9 +402,9 @@ func (x *SignerDeparture) GetSigner() string {
 	return ""
 }
 
-func (x *SignerDeparture) GetLastAttestedPosition() uint64 {
+func (x *SignerDeparture) GetRestartPosition() uint64 {
 	if x != nil {
-		return x.LastAttestedPosition
+		return x.RestartPosition
 	}
 	return 0
 }
@@ -410,6 +414,20 @@ func (x *SignerDeparture) GetIsRemoval() bool {
 		return x.IsRemoval
 	}
 	return false
+}
+
+func (x *SignerDeparture) GetMarkingCompanies() []uint32 {
+	if x != nil {
+		return x.MarkingCompanies
+	}
+	return nil
+}
+
+func (x *SignerDeparture) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
 }
 
 // ApprovalBase is the base position of a company's last approval of a contract since its last installation.
@@ -878,13 +896,15 @@ const file_cordon_v1_contract_proto_rawDesc = "" +
 	"\x0eapproval_bases\x18\x02 \x03(\v2\x17.cordon.v1.ApprovalBaseR\rapprovalBases\x12:\n" +
 	"\n" +
 	"departures\x18\x03 \x03(\v2\x1a.cordon.v1.SignerDepartureR\n" +
-	"departures\"\x98\x01\n" +
+	"departures\"\xd6\x01\n" +
 	"\x0fSignerDeparture\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x16\n" +
-	"\x06signer\x18\x02 \x01(\tR\x06signer\x124\n" +
-	"\x16last_attested_position\x18\x03 \x01(\x04R\x14lastAttestedPosition\x12\x1d\n" +
+	"\x06signer\x18\x02 \x01(\tR\x06signer\x12)\n" +
+	"\x10restart_position\x18\x03 \x01(\x04R\x0frestartPosition\x12\x1d\n" +
 	"\n" +
-	"is_removal\x18\x04 \x01(\bR\tisRemoval\"`\n" +
+	"is_removal\x18\x04 \x01(\bR\tisRemoval\x12+\n" +
+	"\x11marking_companies\x18\x05 \x03(\rR\x10markingCompanies\x12\x1a\n" +
+	"\bposition\x18\x06 \x01(\x04R\bposition\"`\n" +
 	"\fApprovalBase\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12\x1a\n" +
 	"\bcontract\x18\x02 \x01(\tR\bcontract\x12\x1a\n" +

@@ -23,7 +23,7 @@ func init() {
 		disable("Other encodings: a version from before a join needs all shards", "internal/contract/required_shards.go", "version.endPosition <= env.JoinPosition"),
 		{"Follow-ups: all variants share one verdict", "internal/contract/follow_up.go", "if variants.Verdict != undecided {", "if false {"},
 		disable("Follow-ups: a closed copy sends no goods that another copy may send elsewhere", "internal/contract/closed_copy.go", "e.callRecords.input.HasReadBlock || e.callRecords.hasReadRecord"),
-		disable("Removed signer: an attestation needs an earlier marker", "internal/executor/apply/contracts.go", "r.environment.NeedsEarlierMarkers()"),
+		disable("Removed signer: an attestation needs an earlier marker", "internal/executor/apply/attestation.go", "r.environment.NeedsEarlierMarkers()"),
 		disable("Removed signer: its own message is not refunded", "internal/contract/departure.go", "departure.IsRemoval"),
 		{"Proof: only the normal encoding", "internal/submission/proof.go", " && contract.IsNormalEncoding(d.Transaction)", ""},
 		disable("Proof: a refusal follows confirmed keys", "internal/submission/proof.go", "transaction.MayDependOnDeclaredKeys(d.Result)"),

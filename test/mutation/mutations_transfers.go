@@ -2,7 +2,7 @@ package main
 
 func init() {
 	const message, channel = "internal/contract/message.go", "internal/channel/"
-	const departure = "internal/contract/departure.go"
+	const departure, attestation = "internal/contract/departure.go", "internal/executor/apply/attestation.go"
 	mutations = append(mutations, []mutation{
 		disable("Transfer: the attestation's signature", message, "!check.Verify(e.Registry.directory.Suite)"),
 		disable("Transfer: the signer's keys", channel+"attestation.go", "!e.HasKeysOf(Signer{company.Name, attestation.GetFirstReleaseKeys()})"),
@@ -23,7 +23,10 @@ func init() {
 		{"Transfer: a client uses no attestation of a minority's copy", "client/message_requests.go", "len(target.Committee) > 1", "false"},
 		{"Transfer: a minority's copy attests nothing", departure, "isClosedByMinority && env.Rules.AttestsOnlyCommonState", "false"},
 		disable("Transfer: a copy attests only the departure from its own end", departure, "!registry.isChannelInstalled[string(address)]"),
-		{"Transfer: an attested message is not refunded", departure, " && record.SentPosition > departure.LastAttestedPosition", ""},
+		disable("Transfer: an attested message is not refunded", departure, "e.records[d.refundReferences[index]].GetPosition() >= record.SentPosition"),
+		disable("Transfer: a message from before a restart is not refunded", departure, "record.SentPosition <= departure.RestartPosition"),
+		disable("Transfer: a refund sees the markers of its section", attestation, "slot != plan.NoSlot"),
+		disable("Transfer: a departure's block attests no refund", attestation, "departure.Position >= r.Block.Header.FirstPosition"),
 		disable("Transfer: a departed signer attests no message", departure, "registry.hasDeparted(company.Name, decoded)"),
 		{"Transfer: only a closed copy takes a forwarded verdict", message, "e.isOwnCopy() && d.options.IsForwarded", "d.options.IsForwarded"},
 		{"Transfer: a term's first block attests nothing", "internal/executor/release/attest.go", " && parent.Term == header.Term", " && parent != nil"},

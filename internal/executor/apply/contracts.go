@@ -8,7 +8,6 @@ import (
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/executor/plan"
 	"pinegate.example/cordon/internal/storage/records"
-	"pinegate.example/cordon/internal/wire"
 )
 
 // writeSearch is the result of searching the first transactions of a section for writes that concern one proposal.
@@ -51,37 +50,6 @@ func (s *sectionRun) findLastWriter(approval *plan.Transaction, isSelected func(
 		}
 	}
 	return search.lastPosition
-}
-
-// admitAttestations returns the result of a get of message records, without its page, and writes its attestation markers.
-func (r *Run) admitAttestations(s *sectionRun, t *plan.Transaction) (*wire.Result, error) {
-	if !r.Block.Header.IsClosedByMinority() {
-		if t.RefundDeparture = t.Body.FindRefundDeparture(&r.environment); t.RefundDeparture != nil {
-			return &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED}, nil
-		}
-	}
-	markerKeys, refusal := t.Body.AdmitAttestations(&r.environment, r.Block.Shard, r.Block.Header.IsClosedByMinority())
-	if refusal != nil {
-		return refusal, nil
-	}
-	for _, name := range markerKeys {
-		if r.environment.NeedsEarlierMarkers() {
-			earlier, err := r.loader.loadSystemRecord(name, r.Block.Header.FirstPosition-1)
-			if err != nil {
-				return nil, err
-			}
-			if t.MarkerPosition == nil || earlier.Position < *t.MarkerPosition {
-				t.MarkerPosition = &earlier.Position
-			}
-		}
-		key, marker := plan.Key{Name: name, Space: plan.SpaceSystem, Shard: uint8(r.Block.Shard)}, &wire.Value{Exists: true, Position: t.Position}
-		// With one shard, a departure that reads the marker can be in the same section.
-		if slot := s.FindSlot(key); slot != plan.NoSlot {
-			s.values[slot] = marker
-		}
-		r.writeValue(&key, marker)
-	}
-	return &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED}, nil
 }
 
 // applyApproval stores the records of an approval or a departure, which every shard executes, and installs its registry.

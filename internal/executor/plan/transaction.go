@@ -36,10 +36,11 @@ type Transaction struct {
 	OutcomeCopySlots, CheckedCopySlots []int32
 	// StagedParts is set for an admitted staged transaction.
 	StagedParts []StagedPart
-	// RefundDeparture is set by the execution of a query that asks for the attestation of a refund.
-	RefundDeparture *wire.SignerDeparture
-	// MarkerPosition is set by the execution of a query whose attestations need earlier markers. It is the lowest of those, or zero.
-	MarkerPosition *uint64
+	// RefundPosition is set by the execution of a query that asks for the attestation of a refund.
+	// Its company has not attested the message if that was sent after this position.
+	RefundPosition *uint64
+	// MarkerPositions is set by the execution of a query whose attestations need earlier markers. It is aligned with the query's keys.
+	MarkerPositions []uint64
 	// Rejection is the reason why the transaction is not admitted, if any.
 	Rejection wire.Reason
 	// RepeatSlot is the outcome record or the read marker that the transaction reads and writes.

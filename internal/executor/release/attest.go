@@ -36,15 +36,15 @@ func (b *Builder) attestMessages(header *ledger.Header, queries []*apply.Answer)
 		leavesByQuery[a] = make([]ledger.Hash, len(rows))
 		for index, row := range rows {
 			leaf, found := channel.FindLeaf(get.Keys[index], row.Data)
-			if position := a.Transaction.MarkerPosition; position != nil && channel.IsUnmarked(row.Data, uint32(b.Cluster.Company), *position) {
+			if positions := a.Transaction.MarkerPositions; positions != nil && channel.IsUnmarked(row.Data, uint32(b.Cluster.Company), positions[index]) {
 				found = false // This query has written the marker, and the client asks again for the missing path.
 			}
 			// Such a copy has admitted only the departure keys of its installed ends.
 			if header.IsClosedByMinority() && header.GetRules().RefundsAfterDeparture {
 				leaf, found = channel.ComputeDepartureLeaf(get.Keys[index]), true
 			}
-			if departure := a.Transaction.RefundDeparture; departure != nil {
-				leaf, found = channel.FindRefundLeaf(departure, row.Data)
+			if position := a.Transaction.RefundPosition; position != nil {
+				leaf, found = channel.FindRefundLeaf(row.Data, *position)
 			}
 			if found {
 				if leavesByQuery[a][index] = leaf; !isListed[leaf] {

@@ -61,7 +61,7 @@ func (q *membershipSequence) relayDepartures(channel *sim.Channel) {
 				channel.RelayDeparture(signer, end)
 				headers := q.ListHeaders(collection)
 				if removed := headers[len(headers)-1].Membership.GetRemovedMembers(); slices.Contains(removed, uint32(signer)) {
-					channel.RelayRemoval(q.listHolders(collection)[0], end, removed)
+					channel.RelayRemoval(q.listHolders(collection)[0], end)
 				}
 			}
 		}

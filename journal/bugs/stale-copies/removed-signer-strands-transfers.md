@@ -8,7 +8,7 @@
 a delivery that it submitted before its removal may be in the other members' log alone.
 
 **Fix.** In format 4, the source knows which messages a signer may have attested, since each query for an attestation writes a marker. The signer's closed copy attests its departure, which the
-source records in its list of contracts. The source then refuses to send, attests nothing more for that signer, and refunds each message that was sent after the signer's last marker.
+source records in its list of contracts. The source then refuses to send, attests nothing more for that signer, and refunds each message [without the signer's marker](later-delivery-prevents-refund.md).
 With several signers, the destination rejects a message that lacks a removed one, and the others attest that verdict as usual.
 
 **Why it is safe.** The source refunds once every signer has either attested the rejection, or departed without having attested the message. Either statement of one honest signer rules out an acceptance.
@@ -31,11 +31,11 @@ One client settled 295 and 285 a second before, and 285 and 235 after. One relay
 ## The signer has left the source
 
 The first fix left all of those messages open: the signer's closure can commit a query that the other members drop, so their markers proved nothing.
-They do keep that block's parent. In a source of three or more members, a cluster now attests a message only if the parent's state has a later marker. Its first query therefore only writes the marker, and clients since v0.3.0 ask again.
-Any member can then record the removed signer's departure, from the markers of all removed members, and the refund follows as above.
+They do keep that block's parent. In a source of three or more members, a cluster now attests a message only if the parent's state has its marker. Its first query therefore only writes the marker, and clients since v0.3.0 ask again.
+Any member can then record the removed signer's departure, for which the markers of all removed members count, and the refund follows as above.
 
 A message that the signer's own client has sent is attested at once, and is never refunded in this way. A shipment with its delivery therefore costs what it did.
-A model-run test found that a retry reported such a refund as `sent`. It now compares the message's position with the departure, and reports `rejected`, or `settled` if that leaves a doubt.
+A model-run test found that a retry reported such a refund as `sent`. It now reports `rejected` if the source has a record of the refund, and otherwise `settled`.
 Only a relay's delivery of another member's message takes one more query, which was not measured.
 
 ## What stays open
@@ -46,9 +46,8 @@ Every node of the source and of the signer therefore has the same input in both 
 If the signer has left the source instead, the source's members get the same input whether it delivers the message or not, since only it reaches the destination.
 In both cases the missing fact must pass between companies that share no collection, which is the guide's manual procedure.
 
-**A finer design would settle some more.** The markers are per channel, so a message that was open during the signer's last query counts as attested too.
-A bit in each message's record would be exact, but a query would then have to read and write that record like a transaction. It is not built, and `TestKnownBugLaterDeliveryPreventsRefundAfterDeparture` shows the case.
-A relay of v0.3.0 writes such markers even after its company has left the destination. That only prevents refunds, so it is not refused.
+**A relay of v0.3.0** asks for attestations even after its company has left the destination. The source cannot tell those from one that a delivery has used, so it refunds none of them.
+Refusing such relays would end every transfer of a rolling upgrade. `TestKnownBugOldRelayPreventsRefundAfterDeparture` shows the case.
 A source that has closed without a signer records no removal, so it refunds nothing either.
 With several signers, a message also stays open if the source has removed one that the destination still waits for. The others may have attested it, and the removed one may be dishonest, so only the destination could decide it.
 All messages stay open in format 3.
