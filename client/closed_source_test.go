@@ -13,6 +13,7 @@ import (
 	"pinegate.example/cordon/internal/channel"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/wire"
 )
 
 const settleKeysHeader, settleHeader = "def settle_keys(verdict):\n    return [", "def settle(ctx, verdict):\n"
@@ -81,7 +82,7 @@ func checkReturnThroughAnotherSigner(t *testing.T, departs bool) {
 		s.requireDelivery(rejected, MessagePending, ErrVerdictNeedsPartner)
 
 		maker, importedCount := s.companyClients[makerID], 0
-		for verdict, err := range s.companyClients[signerID].ExportVerdicts(s.newContext(time.Minute), sourceName) {
+		for verdict, err := range s.companyClients[signerID].ExportVerdicts(s.t.Context(), sourceName, time.Minute) {
 			require.NoError(s.t, err)
 			for range 2 {
 				if message := require.Value(maker.ImportVerdict(s.newContext(time.Minute), verdict)); message.Name != "bad" || message.Status != MessageRejected {
@@ -127,15 +128,18 @@ func TestClosedSourceReturnsGoodsAfterItsCopiesHaveSentDifferentData(t *testing.
 		}
 		s.requireDelivery(shipment, MessagePending, ErrVerdictNeedsPartner)
 		// The handler reads a record, so both rejections must be forwarded. Each signer can export only its own variant's.
-		for range 2 {
+		for round := range 2 {
 			var verdicts []ForwardedVerdict
 			for _, company := range signers {
-				for verdict, err := range s.companyClients[company].ExportVerdicts(s.newContext(time.Minute), sourceName) {
+				for verdict, err := range s.companyClients[company].ExportVerdicts(s.t.Context(), sourceName, time.Minute) {
 					require.NoError(s.t, err)
 					verdicts = append(verdicts, verdict)
 				}
 			}
 			for _, company := range signers {
+				if round == 1 {
+					s.requireFollowUpNotOpen(company, verdicts[0])
+				}
 				for _, verdict := range verdicts {
 					require.Value(s.companyClients[company].ImportVerdict(s.newContext(time.Minute), verdict))
 				}
@@ -150,6 +154,38 @@ func TestClosedSourceReturnsGoodsAfterItsCopiesHaveSentDifferentData(t *testing.
 		}
 		if status := s.getLotStatus(hospitalID, sharedName, "bad"); status != "here" {
 			s.t.Errorf("the returned lot is %s", status)
+		}
+	})
+}
+
+// requireFollowUpNotOpen imports verdict under a name that the copy of company has not sent, as if an earlier file were missing.
+func (s *supplyChain) requireFollowUpNotOpen(company ledger.CompanyID, verdict ForwardedVerdict) {
+	s.t.Helper()
+	delivery := &wire.MessageDelivery{}
+	require.NoError(s.t, delivery.UnmarshalVT(verdict.Delivery))
+	delivery.Name = "unsent"
+	verdict.Delivery = wire.Encode(delivery)
+	if message := require.Value(s.companyClients[company].ImportVerdict(s.newContext(time.Minute), verdict)); message.Status != MessageNotOpen {
+		s.t.Errorf("the follow-up that the copy has not sent is %s", message.Status)
+	}
+}
+
+func TestTimeoutOfExportAppliesToEachMessage(t *testing.T) {
+	const timeout = 5 * time.Second
+	t.Parallel()
+	runSupplyChain(t, ledger.CurrentFormat, 0, func(s *supplyChain) {
+		s.shipLot("first")
+		s.shipLot("second")
+		s.removeSigner(destinationName)
+		s.closeCollection(destinationName, signerID)
+		verdictCount := 0
+		for _, err := range s.companyClients[signerID].ExportVerdicts(s.t.Context(), sourceName, timeout) {
+			require.NoError(s.t, err)
+			verdictCount++
+			time.Sleep(timeout)
+		}
+		if verdictCount != 2 {
+			s.t.Errorf("the export has %d verdicts, expected 2", verdictCount)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"time"
 
 	"pinegate.example/cordon/internal/channel"
 	"pinegate.example/cordon/internal/wire"
@@ -23,13 +24,15 @@ type ForwardedVerdict struct {
 }
 
 // ExportVerdicts yields the verdict of each open message of collection that c's company signs, and that its destination has decided
-// or that the company can refund after its departure.
-func (c *Client) ExportVerdicts(ctx context.Context, collection string) iter.Seq2[ForwardedVerdict, error] {
+// or that the company can refund after its departure. timeout bounds the wait for each message, and not the whole export.
+func (c *Client) ExportVerdicts(ctx context.Context, collection string, timeout time.Duration) iter.Seq2[ForwardedVerdict, error] {
 	return func(yield func(ForwardedVerdict, error) bool) {
-		for record, err := range c.Scan(ctx, Query{Collection: collection, readsMessages: true}, channel.OutboxPrefix) {
+		for record, err := range c.Scan(ctx, Query{Collection: collection, PageTimeout: timeout, readsMessages: true}, channel.OutboxPrefix) {
 			verdict := ForwardedVerdict{Collection: collection}
 			if err == nil {
-				verdict.Delivery, err = c.buildVerdictDelivery(ctx, collection, record)
+				attempt, cancel := context.WithTimeout(ctx, timeout)
+				verdict.Delivery, err = c.buildVerdictDelivery(attempt, collection, record)
+				cancel()
 			}
 			// A channel that has stopped must not keep the other channels' verdicts back.
 			if errors.Is(err, ErrUnknownChannel) || errors.Is(err, ErrMinorityClosure) || err == nil && verdict.Delivery == nil {
@@ -84,7 +87,11 @@ func (c *Client) ImportVerdict(ctx context.Context, verdict ForwardedVerdict) (M
 		if err != nil {
 			return t.Message, &DeliveryError{t.Message, err}
 		}
-		if bytes.Equal(own.Nonce, delivery.Nonce) && !bytes.Equal(own.Data, delivery.Data) {
+		if !bytes.Equal(own.Nonce, delivery.Nonce) {
+			t.ID, t.Status = hex.EncodeToString(source.ComputeSentID(delivery.Nonce, delivery.Data)), MessageNotOpen
+			return t.Message, nil
+		}
+		if !bytes.Equal(own.Data, delivery.Data) {
 			options.AttestedData, delivery.Data = delivery.Data, own.Data
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"time"
 
 	"pinegate.example/cordon/internal/contract/script"
 	"pinegate.example/cordon/internal/ledger"
@@ -30,6 +31,9 @@ const (
 	MessagePending MessageStatus = "pending"
 	// MessageSent means that only a relay can deliver the message, since the profile may not read and write both collections.
 	MessageSent MessageStatus = "sent"
+	// MessageNotOpen is only from ImportVerdict, which has changed nothing. The closed copy
+	// has either settled the message already, or has yet to apply the verdict that sends it.
+	MessageNotOpen MessageStatus = "not_open"
 )
 
 // Message is one that a contract has sent to a contract of another collection.
@@ -129,7 +133,7 @@ func (c *Client) DeliverMessages(ctx context.Context, receipt *Receipt) ([]Messa
 
 // DeliverMessage is DeliverMessages for one message that a Client has returned, such as an open one.
 func (c *Client) DeliverMessage(ctx context.Context, message Message) (Message, error) {
-	t := &transfer{Message: message, owner: c.getProfileClient()}
+	t := &transfer{Message: message, owner: c.getProfileClient(), contractsNotBefore: time.Now()}
 	t.Status = MessagePending
 	err := t.complete(ctx)
 	if errors.Is(err, errDeliveryDenied) {

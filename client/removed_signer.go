@@ -21,10 +21,15 @@ var removalRefund = &wire.MessageRecord{Verdict: wire.MessageVerdict_MESSAGE_VER
 // errMembersRemoved makes a relay read the open messages again, since it may now refund some that it has skipped.
 var errMembersRemoved = errors.New("the collection has removed a member")
 
+// canRecordRemovals reports whether target can have removed a member, and c can then refund the messages of that signer.
+func (c *Client) canRecordRemovals(target *collectionState) bool {
+	return len(target.Committee) > 1 && target.getFormat().GetRules().RefundsAfterDeparture && c.identity.CanReadAllKeys(target.Collection)
+}
+
 // listRemovedSigners returns the signers of source that snapshot shows as removed, if c can record that.
 func (c *Client) listRemovedSigners(source installedEnd, snapshot *contractSnapshot) []string {
 	target, manifest := source.target, &snapshot.manifest
-	if len(manifest.RemovedMembers) == 0 || !target.getFormat().GetRules().RefundsAfterDeparture || !c.identity.CanReadAllKeys(target.Collection) {
+	if len(manifest.RemovedMembers) == 0 || !c.canRecordRemovals(target) {
 		return nil
 	}
 	return contract.ListNonmemberSigners(source.End, contract.ListMembers(target.directory, target.Collection, manifest.RemovedMembers, manifest.AddedMembers))
@@ -63,6 +68,13 @@ func (c *Client) announceRemovals(ctx context.Context, source installedEnd) erro
 // unless the source has removed all signers, and has settled the message or refunds it now.
 func (t *transfer) refundAfterRemoval(ctx context.Context, source installedEnd) error {
 	c, id := t.owner, t.getID()
+	if !c.canRecordRemovals(source.target) {
+		return nil
+	}
+	if _, err := c.loadContracts(ctx, source.target, t.contractsNotBefore); err != nil {
+		t.Status = MessagePending
+		return err
+	}
 	if !c.hasOnlyRemovedSigners(source) {
 		return nil
 	}

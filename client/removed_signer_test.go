@@ -73,3 +73,20 @@ func TestRunningRelayRefundsSkippedMessageAfterRemoval(t *testing.T) {
 		s.requireLot(makerID, "lot", "here absent")
 	}, upstreamName)
 }
+
+// A removal installs no version, so no call refreshes the maker's cached contracts.
+func TestLongRunningClientReportsRefundAfterRemoval(t *testing.T) {
+	t.Parallel()
+	runSupplyChain(t, ledger.CurrentFormat, 0, func(s *supplyChain) {
+		shipment := s.shipLot("lot")
+		stale := require.Value(s.companyClients[makerID].findTarget(sourceName)).contracts.snapshot.Load()
+		s.removeSigner(sourceName)
+		require.Value(s.companyClients[carrierID].DeliverMessages(s.newContext(time.Minute), shipment))
+		// The fixture has replaced the client, whose connections do not survive the update.
+		maker := s.companyClients[makerID]
+		require.Value(maker.findTarget(sourceName)).contracts.snapshot.Store(stale)
+		if messages := require.Value(maker.DeliverMessages(s.newContext(time.Minute), shipment)); messages[0].Status != MessageRejected {
+			s.t.Errorf("the message is %s, expected rejected", messages[0].Status)
+		}
+	})
+}

@@ -36,6 +36,8 @@ type transfer struct {
 	destination *collectionState
 	// deliveredAt is when the destination last got this company's attestation.
 	deliveredAt time.Time
+	// contractsNotBefore is the time after which the source's list of removed members must have been read. A relay follows that list itself.
+	contractsNotBefore time.Time
 	// deliveredReason is the reason of the rejection in the first delivery that showed one.
 	deliveredReason string
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"log/slog"
 	"slices"
 	"time"
@@ -67,22 +68,28 @@ func ListOpenMessages(ctx context.Context, stdout io.Writer, options Options, co
 	return nil
 }
 
-// ReportOpenMessageCount prints how many open messages collection has, unless it has none or the profile cannot read them.
-// A stalled collection answers no query, so it waits for only a few seconds.
+// ReportOpenMessageCount prints how many open messages collection has, unless it certainly has none.
+// A stalled collection answers no query, so it waits for only a few seconds, and a failure to count is no error.
 func ReportOpenMessageCount(ctx context.Context, stdout io.Writer, options Options, collection string) error {
 	options.Timeout = 5 * time.Second
-	return options.runWithClient(ctx, func(ctx context.Context, ledger *client.Client) (err error) {
-		messageCount := 0
-		for _, listErr := range ledger.ListOpenMessages(ctx, collection) {
-			if listErr == nil {
-				messageCount++
-			}
-		}
-		if messageCount > 0 {
-			_, err = fmt.Fprintf(stdout, "Open messages of %s: %d. Let a relay settle them first; \"cordon channel pending\" lists them.\n", collection, messageCount)
-		}
-		return err
+	return options.runWithClient(ctx, func(ctx context.Context, ledger *client.Client) error {
+		return printOpenMessageCount(stdout, collection, ledger.ListOpenMessages(ctx, collection))
 	})
+}
+
+func printOpenMessageCount(stdout io.Writer, collection string, messages iter.Seq2[client.Message, error]) (err error) {
+	messageCount := 0
+	for _, listErr := range messages {
+		if listErr != nil {
+			_, err = fmt.Fprintf(stdout, "Open messages of %s: unknown, since the count failed after %d: %s\n", collection, messageCount, clientjson.EscapeUnprintable([]byte(listErr.Error())))
+			return err
+		}
+		messageCount++
+	}
+	if messageCount > 0 {
+		_, err = fmt.Fprintf(stdout, "Open messages of %s: %d. Let a relay settle them first; \"cordon channel pending\" lists them.\n", collection, messageCount)
+	}
+	return err
 }
 
 // RunRelay delivers messages until ctx ends. Its log has their IDs, and neither their names nor a contract's text.

@@ -18,17 +18,20 @@ const maxVerdictFileBytes = 256 << 20
 
 // ExportVerdicts prints a line for each decided open message of collection.
 func ExportVerdicts(ctx context.Context, stdout io.Writer, options Options, collection string) error {
-	return options.runWithClient(ctx, func(ctx context.Context, ledger *client.Client) error {
-		for verdict, err := range ledger.ExportVerdicts(ctx, collection) {
-			if err == nil {
-				err = clientjson.WriteLine(stdout, verdict)
-			}
-			if err != nil {
-				return err
-			}
+	ledger, err := options.openClient()
+	if err != nil {
+		return err
+	}
+	defer ledger.Close()
+	for verdict, err := range ledger.ExportVerdicts(ctx, collection, options.Timeout) {
+		if err == nil {
+			err = clientjson.WriteLine(stdout, verdict)
 		}
-		return nil
-	})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ImportVerdicts applies the output of ExportVerdicts at path, and prints each message's status. A verdict that fails stops no other.
@@ -41,22 +44,35 @@ func ImportVerdicts(ctx context.Context, stdin io.Reader, stdout io.Writer, opti
 	if err != nil {
 		return err
 	}
-	return options.runWithClient(ctx, func(ctx context.Context, ledger *client.Client) error {
-		var failures []error
-		for index, verdict := range verdicts {
-			message, err := ledger.ImportVerdict(ctx, verdict)
-			if err == nil {
-				err = printImportedMessage(stdout, message, options.IsJSON)
-			}
-			if err != nil {
-				failures = append(failures, fmt.Errorf("verdict %d: %s", index+1, clientjson.EscapeUnprintable([]byte(err.Error()))))
-			}
-			if err != nil && ctx.Err() != nil {
-				break
-			}
+	ledger, err := options.openClient()
+	if err != nil {
+		return err
+	}
+	defer ledger.Close()
+	return applyVerdicts(ctx, stdout, options, verdicts, ledger.ImportVerdict)
+}
+
+// applyVerdicts gives each verdict options.Timeout, and stops at the first that exceeds it.
+func applyVerdicts(
+	ctx context.Context, stdout io.Writer, options Options, verdicts []client.ForwardedVerdict,
+	importVerdict func(context.Context, client.ForwardedVerdict) (client.Message, error),
+) error {
+	var failures []error
+	for index, verdict := range verdicts {
+		attempt, cancel := context.WithTimeout(ctx, options.Timeout)
+		message, err := importVerdict(attempt, verdict)
+		hasEnded := attempt.Err() != nil
+		if cancel(); err == nil {
+			err = printImportedMessage(stdout, message, options.IsJSON)
 		}
-		return errors.Join(failures...)
-	})
+		if err != nil {
+			failures = append(failures, fmt.Errorf("verdict %d: %s", index+1, clientjson.EscapeUnprintable([]byte(err.Error()))))
+		}
+		if err != nil && hasEnded {
+			break
+		}
+	}
+	return errors.Join(failures...)
 }
 
 func parseVerdicts(content []byte) (verdicts []client.ForwardedVerdict, _ error) {
@@ -82,6 +98,9 @@ func printImportedMessage(stdout io.Writer, message client.Message, isJSON bool)
 		return clientjson.WriteLine(stdout, message)
 	}
 	status := string(message.Status)
+	if message.Status == client.MessageNotOpen {
+		status = "is not open in this copy; unless it was settled before, import the earlier verdicts and then this one again"
+	}
 	if len(message.WaitingFor) > 0 {
 		status += ", and waits for the verdicts of " + strings.Join(message.WaitingFor, ", ")
 	}

@@ -1,9 +1,14 @@
 package clientcli
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"pinegate.example/cordon/client"
 )
 
 func TestVerdictFileIsParsedCompletelyOrRefused(t *testing.T) {
@@ -18,4 +23,22 @@ func TestVerdictFileIsParsedCompletelyOrRefused(t *testing.T) {
 			t.Errorf("%q gives %d verdicts and the error %v, expected %q", content, len(verdicts), err, expected)
 		}
 	}
+}
+
+// Each verdict takes as many seconds as its delivery has bytes.
+func TestTimeoutOfImportAppliesToEachVerdict(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var verdicts []client.ForwardedVerdict
+		for _, seconds := range []int{9, 9, 9, 11, 1} {
+			verdicts = append(verdicts, client.ForwardedVerdict{Delivery: make([]byte, seconds)})
+		}
+		var output strings.Builder
+		err := applyVerdicts(t.Context(), &output, Options{Timeout: 10 * time.Second}, verdicts, func(ctx context.Context, verdict client.ForwardedVerdict) (client.Message, error) {
+			time.Sleep(time.Duration(len(verdict.Delivery)) * time.Second)
+			return client.Message{Status: client.MessageRejected}, ctx.Err()
+		})
+		if lineCount := strings.Count(output.String(), "\n"); lineCount != 3 || fmt.Sprint(err) != "verdict 4: context deadline exceeded" {
+			t.Errorf("the import has printed %d lines with the error %v, expected 3 and a timeout of the fourth verdict", lineCount, err)
+		}
+	})
 }

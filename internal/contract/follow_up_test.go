@@ -124,6 +124,44 @@ func TestRestoredClosedCopiesReturnGoodsOnceFromFormat4(t *testing.T) {
 	}
 }
 
+// A destination of format 3 keeps no record of a nonce, so it cannot tell the second variant from a new follow-up.
+func TestKnownBugVariantAcceptedInFormat3ArrivesAgainAfterRestore(t *testing.T) {
+	source, destination := newChannelEnds(t)
+	message := source.sendAmount(5)
+	for round, format := range []ledger.Format{ledger.Format3, ledger.Format4} {
+		destination.env.Rules = format.GetRules()
+		for index, restored := range source.closeCopies() {
+			owner := uint32(index + 1)
+			destination.deliver(restored.returnAmount(owner, message, fmt.Sprint(5+round)), undecided, owner)
+		}
+		source.restartWithMembers(2)
+	}
+	var violation error
+	if balance := string(destination.records["falsebalance"].GetData()); balance != "5" {
+		violation = fmt.Errorf("the balance is %s after both variants", balance)
+	}
+	require.ExpectFailure(t, violation, "is 11")
+}
+
+// The variants have different IDs, so a handler that copies the ID repeats the rejection until the signers replace it.
+func TestHandlerThatResendsTheRejectedIDLosesNoGoods(t *testing.T) {
+	source, destination := newChannelEnds(t)
+	message, copies := source.sendAmount(5), source.closeCopies()
+	variants := [2]*wire.MessageRecord{message, message}
+	for round, amounts := range [][2]string{{"5", "6"}, {`verdict["id"]`, `verdict["id"]`}, {`verdict["id"]`, `verdict["id"]`}, {"5", "5"}} {
+		destination.requireBalance("")
+		for index, closed := range copies {
+			if round > 0 {
+				destination.deliver(variants[index], undecided, uint32(index+1))
+				destination.requireVerdict(variants[index], rejected)
+			}
+			variants[index] = closed.returnAmount(uint32(index+1), variants[index], amounts[index])
+			destination.deliver(variants[index], undecided, uint32(index+1))
+		}
+	}
+	destination.requireBalance("5")
+}
+
 func TestFollowUpNeedsTheRecordOfItsNonce(t *testing.T) {
 	source, destination := newChannelEnds(t)
 	message := source.sendAmount(5)

@@ -25,8 +25,16 @@ A variant inherits an acceptance only if its signer has also attested the accept
 **Cost.** One more permanent record for each follow-up. A signer that imports a verdict over 30 days after another gets a rejection. A relay of v0.3.0 delivers no follow-up to a destination in format 4, and is told to upgrade.
 
 **What remains.** A destination in format 3 decides each variant separately. Once it has format 4, the relays' next deliveries settle the open ones.
-A follow-up that it had accepted and settled before has no record under its nonce, so a later restore of the source can still repeat it with other data.
-A handler that sends every rejected message again, with its ID or the data that differed, is rejected without end, as it is by a destination that refuses each attempt.
+A follow-up that it had accepted and settled before has no record under its nonce, so a later restore of the source can still repeat it with other data (`TestKnownBugVariantAcceptedInFormat3ArrivesAgainAfterRestore`).
+The restored copy has the same state whether or not it had sent a variant. The destination knows an accepted one only by a hash of its data, which the copy has lost.
+Neither end can therefore tell the two cases apart, and every rule that delivers the first variant also delivers the second. It takes a version or a record that changes the data, and the approval that a restore requires after a comparison of both ends.
+
+| Attempt | Result |
+|---|---|
+| No destination in format 3 can verify a follow-up | It gives no verdict either, and a collection with a departed member keeps its format. Each return would then be stranded, without any restore |
+| A restored copy sends no follow-up, or the destination rejects those | The copy then refunds goods that have arrived |
+
+A handler that sends every rejected message again, with its ID or the data that differed, is rejected without end, as it is by a destination that refuses each attempt. No goods are lost, and a corrected version ends it (`TestHandlerThatResendsTheRejectedIDLosesNoGoods`).
 
 **Tests.** `TestClosedSourceReturnsGoodsAfterItsCopiesHaveSentDifferentData`, `TestDifferentVariantsOfFollowUpAreRejectedAndCanBeSentAgain`, `TestFollowUpThatOneCopyNeverSendsIsRejectedAfterTheTimeout`,
 `TestRestoredClosedCopiesReturnGoodsOnceFromFormat4`, `TestFollowUpNeedsTheRecordOfItsNonce`.
