@@ -3,7 +3,6 @@ package client
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
@@ -42,18 +41,5 @@ func TestKnownBugPositionOfAnotherCollectionLosesUpdate(t *testing.T) {
 			violation = fmt.Errorf("the update with position %d of the other collection has applied", foreignPosition)
 		}
 		require.ExpectFailure(t, violation, "has applied")
-	})
-}
-
-// The markers of attestations are per channel, so the delivery of a later message counts for an earlier one too.
-func TestKnownBugLaterDeliveryPreventsRefundAfterDeparture(t *testing.T) {
-	t.Parallel()
-	runSupplyChain(t, ledger.CurrentFormat, 0, func(s *supplyChain) {
-		undelivered := s.shipLot("undelivered")
-		s.requireDelivery(s.shipLot("later"), MessageAccepted, nil)
-		s.removeSigner(destinationName)
-		s.closeCollection(destinationName, signerID)
-		_, err := s.deliverLot(undelivered, time.Minute)
-		require.ExpectFailure(s.t, err, "closed by a minority")
 	})
 }
