@@ -1,6 +1,7 @@
 package contract
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"strings"
@@ -256,6 +257,25 @@ func TestVersionsOfClosedCopiesSendGoodsOnOneChannel(t *testing.T) {
 			t.Errorf("after a version that declares %v, the copies send on %v, expected %s", test.commonRoute, sentChannels, test.expected)
 		}
 	}
+}
+
+// Two halves of the members that close separately need not agree on the last block, which here installs a version.
+func TestKnownBugUpgradeInFlightAtSeparateClosuresSendsGoodsTwice(t *testing.T) {
+	source, _ := newChannelEnds(t)
+	ends := []*channel.End{source.createChannel("first"), source.createChannel("second")}
+	source.installRoute(ends, "first")
+	message, copies := source.sendAmount(5), source.closeCopies()
+	copies[1].env.RejectsMessages = false
+	copies[1].installRoute(ends, "second")
+	copies[1].env.RejectsMessages = true
+	violation := errors.New("each copy has sent the goods on its owner's channel")
+	for index, closed := range copies {
+		owner := uint32(index + 1)
+		if closed.submit(owner, closed.buildDelivery(owner, message, rejected)); closed.getMessageRecord(ends[index].BuildOutboxKey("name")).Id == nil {
+			violation = nil
+		}
+	}
+	require.ExpectFailure(t, violation, "each copy has sent")
 }
 
 // The copies can have different variants of a follow-up, from which one version would select different channels.

@@ -25,6 +25,10 @@ All messages that descend from one verdict are then on one channel, or begin wit
 **Cost.** In such a collection, a new version cannot choose a new route, and returned goods that are rejected again cannot take a third channel. A version that refunds them in the closed copy always applies.
 Executors keep one more compiled program for each replaced contract, and a delivery that sends also runs its key function.
 
+**What remains.** Two halves of the members that close separately [need not agree on the last blocks](../../../docs/internals/membership.md#changes-of-membership). If one of those installs a version that changes a route,
+the copies have no last version in common, and each can send on its own route (`TestKnownBugUpgradeInFlightAtSeparateClosuresSendsGoodsTwice`). Members that approve one closure together are not affected.
+Treating the last blocks' versions as replaced only moves that boundary, since either copy may be ahead. A fix would require that all versions of the blocks in flight declare one route. It needs the closure's last finalized position in the header, and is not built.
+
 **Format 3** is not affected, since its closed collections apply no verdict.
 
 **Tests.** `TestVersionsOfClosedCopiesSendGoodsOnOneChannel`, `TestVerdictOfFollowUpSendsOnlyOnItsChannel`.
