@@ -127,7 +127,9 @@ func (c *chain) readPage(ctx context.Context, orderer ledger.NodeID) (hasMore bo
 	for index, block := range c.verifyCertificates(blocks) {
 		if block.err == nil {
 			checkLink := c.directory.CheckExtends
-			if index == 0 && len(c.verified) == 0 && block.header.Height > parent.Height+1 {
+			if index == 0 && block.header.Height > parent.Height+1 {
+				// No finalization can reach the verified headers across the gap.
+				parent, c.verified = c.current, nil
 				checkLink = func(header, parent *ledger.Header) error { return c.checkPrunedGap(ctx, header, parent) }
 			}
 			block.err = errors.Join(checkLink(block.header, parent), c.directory.VerifyChange(c.company, block.header), block.header.CheckSeats(c.committee.ListSeats()))

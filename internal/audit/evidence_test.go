@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -75,5 +76,23 @@ func TestFilesFromBeforeARetentionAccuseNoOrderer(t *testing.T) {
 	}
 	if result, err := f.verifyPages(0, f.servePages([4]int{40, 1, 1, 1})); err != nil || len(result.Findings) != 1 {
 		t.Errorf("the findings are %q and the error %v, expected the one orderer that lacks blocks", result.Findings, err)
+	}
+}
+
+func TestPruningAfterAnUnfinalizedPageAccusesNoOrderer(t *testing.T) {
+	const firstKeptHeight = pageBlockCount + 5
+	f := newFixture(t, func(string, int, *wire.Header) {})
+	collection := f.directory.FindCollection(f.directory.ComputeCollectionID("a"))
+	collection.LogRetention = collection.BuildLogRetention(24 * time.Hour)
+	pageEnd := &f.logs["a"][pageBlockCount-1]
+	*pageEnd = f.certifyHeader(require.Value(f.directory.ParseHeader(collection, (*pageEnd).Header)), wire.VoteKind_VOTE_KIND_NOTARIZE)
+	result, err := f.verifyPages(0, func(ctx context.Context, orderer ledger.NodeID, collection string, firstHeight uint64) ([]*wire.Block, error) {
+		if firstHeight == 1 {
+			return f.servePages([4]int{1, 1, 1, 1})(ctx, orderer, collection, firstHeight)
+		}
+		return f.servePages([4]int{firstKeptHeight, firstKeptHeight, firstKeptHeight, firstKeptHeight})(ctx, orderer, collection, firstHeight)
+	})
+	if err != nil || len(result.Findings) > 0 || result.Height != blockCount || result.FirstHeight != firstKeptHeight {
+		t.Errorf("the result is %+v and the error %v, expected blocks %d to %d without a finding", result, err, firstKeptHeight, blockCount)
 	}
 }
