@@ -223,3 +223,11 @@ Format 4 now returns a receipt without erasable data after the retention has pas
 | `TestRetryAfterShortRetentionLearnsItsStatus` | Likewise. Its failed condition moved to `TestReceiptWithoutErasableDataOutlastsShortRetention`, and it gained an event, a return value and a refusal's message |
 | `TestOperationsPurge` | The retry of the purged `put` must get its first ID, instead of `history_pruned` |
 | The expected failure of a retry without a receipt | Its transaction returned a value, which is now the asserted boundary |
+
+## Splits and slowdowns
+
+| Test | Change |
+|---|---|
+| `TestVersionsThatRemovedMembersCanReadAreKept` | In format 4 a split would end the read that it requires. The test now drops the offers of the split, and has the same workload and checks |
+| `TestKnownBugRemovedMembersInDependentBlockErasure` | Runs in format 3. `TestRemovedMembersInDependentDelayNoErasure` requires the erasure in format 4, also after the closure |
+| `TestBackloggedCollectionsShareTheExecutors` | It required that a slowdown show the number of other backlogged collections, which was the leak. It now requires a bounded lag of eight such collections, and `TestSlowdownDependsOnlyOnItsOwnBacklog` has its former input |

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"math"
+	"slices"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
@@ -32,6 +33,7 @@ func (p *pipeline) checkReadersOfBase(base *wire.Snapshot, done func(havePassed 
 // checkDependents tells done whether each of dependents has passed base on every shard. last is the header of this
 // collection's stable checkpoint, or nil.
 func (p *pipeline) checkDependents(dependents []*pipeline, last *ledger.Header, base *wire.Snapshot, done func(havePassed bool)) {
+	dependents = slices.DeleteFunc(slices.Clone(dependents), (*pipeline).isUnstartable)
 	if len(dependents) == 0 || last == nil {
 		done(len(dependents) == 0)
 		return

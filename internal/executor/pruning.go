@@ -90,7 +90,7 @@ func (p *pipeline) advancePruning() {
 		if reader == p && p.awaitsPassedDelay() {
 			return
 		}
-		if !p.checkReader(reader) {
+		if isExempt := reader != p && reader.isUnstartable(); !isExempt && !p.checkReader(reader) {
 			if !slices.Contains(reader.pruner.waiters, p) {
 				reader.pruner.waiters = append(reader.pruner.waiters, p)
 			}
@@ -100,7 +100,7 @@ func (p *pipeline) advancePruning() {
 			passed := &wire.ReaderHeight{Reader: uint64(reader.worker.collection.ID), Height: s.passedHeight, BaseHeight: s.target.Height}
 			s.readerHeights = append(s.readerHeights, passed)
 		}
-		s.readerIndex, s.checkedHeight, s.hasPassed, s.isReadByRemoved = s.readerIndex+1, 0, false, false
+		s.readerIndex, s.checkedHeight, s.passedHeight, s.hasPassed, s.isReadByRemoved = s.readerIndex+1, 0, 0, false, false
 		s.pollTimer.Stop()
 	}
 	if !p.transfers.AwaitRevisionAfter(s.failedRevision) {
@@ -120,6 +120,12 @@ func (p *pipeline) awaitsPassedDelay() bool {
 		s.delayTimer.Reset(s.passedDelay)
 	}
 	return s.delayTimer.IsRunning()
+}
+
+// isUnstartable reports whether the collection has no block and can never get one. It then reads nothing, and has no checkpoint to wait for.
+func (p *pipeline) isUnstartable() bool {
+	w := p.worker
+	return max(p.progress.height, p.inbox.checkpoint.Height, p.inbox.next-1) < w.collection.GetFirstHeight() && w.directory.IsUnstartable(w.collection, w.cluster.Company)
 }
 
 // checkReader reports whether reader has passed the target on every shard, and otherwise starts to find out.

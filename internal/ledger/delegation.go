@@ -57,6 +57,24 @@ func (c *Collection) findDelegationCertificate(orderer NodeID) []byte {
 	return nil
 }
 
+// IsUnstartable reports whether company, whose directory this is, has approved to close collection alone, and has retired over f of the keys
+// that vote in its first epoch. If the company has no block of it yet, it never gets one, not even that of the closure.
+func (d *Directory) IsUnstartable(collection *Collection, company CompanyID) bool {
+	seat, retiredCount := collection.FindFirstSeat(company), 0
+	if seat == nil || collection.FindSoleClosure() == nil {
+		return false
+	}
+	for index, key := range seat.keys {
+		if certificate := collection.findDelegationCertificate(seat.Cluster.Orderer(index)); certificate != nil {
+			key = certificate[:crypto.PublicKeySize]
+		}
+		if slices.ContainsFunc(d.FindCompany(company).retiredKeys, func(retired retiredKey) bool { return slices.Equal(retired.publicKey, key) }) {
+			retiredCount++
+		}
+	}
+	return retiredCount > d.OrdererFaults
+}
+
 type delegatedSigner struct {
 	crypto.Signer
 	certificate []byte

@@ -133,8 +133,11 @@ func (o *approvalOffer) sendToVoter(peer ledger.NodeID) {
 	}
 }
 
-// countAwaitedChanges excludes a format change, without which the collection works fully, and a withdrawn one.
+// countAwaitedChanges excludes a format change, without which the collection works fully, a withdrawn one, and those that no block can carry.
 func (o *approvalOffer) countAwaitedChanges() int {
+	if log := o.log; log.history.committed.Height < log.collection.GetFirstHeight() && log.directory.IsUnstartable(log.collection, log.self.Cluster().Company) {
+		return 0
+	}
 	return len(slices.DeleteFunc(o.listPending(), func(approval *ledger.Approval) bool {
 		return approval.IsFormatChange() || o.log.collection.IsWithdrawn(approval.Change)
 	}))

@@ -134,3 +134,32 @@ func TestAbandonedDependentDelaysNoErasure(t *testing.T) {
 	position := s.getCommittedTip(all).GetLastPosition() + 10
 	s.requireNoError(s.RunUntil(10*time.Minute, "the erasure", func() bool { return s.getStatus(executor.ID, all).ErasedPosition > position }))
 }
+
+// Two of the four keys of the first seat are retired, so not even the closure can commit.
+func TestDependentThatCanNeverStartDelaysNoErasure(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, sim.NewTopology(1, 1, 1, 0, "a+b+c", "a+b"))
+	all, dependent, operator := s.FindCollection("a+b+c"), s.FindCollection("a+b"), s.GetOperator(1)
+	s.isDropped = isForPartner(dependent)
+	s.startNodes()
+	s.retainVersionsOf(all)
+	member := operator.Member
+	agreements := []provision.Agreement{member.GetAgreement(dependent.ID), member.GetAgreement(all.ID)}
+	agreements[0].IsAbandoned = true
+	operator.Member = require.Value(member.Join(operator.Environment, member.EncodeOrdererDirectory().Companies, agreements))
+	for index := range 2 {
+		s.requireTrue(operator.ReplaceOrderer(s.GetNode(firstCluster.Orderer(index))), "the fault bound is reached")
+		s.requireNoError(s.RunUntil(time.Minute, "the updates", operator.IsIdle))
+		s.runFor(30 * time.Second)
+	}
+	s.closeAlone(1, dependent)
+	s.requireNoError(s.RunUntil(time.Minute, "the updates", operator.IsIdle))
+	executor, position := s.GetNode(firstCluster.Executor(0)), s.getCommittedTip(all).GetLastPosition()
+	s.requireNoError(s.RunUntil(5*time.Minute, "the erasure", func() bool { return s.getStatus(executor.ID, all).ErasedPosition > position }))
+	s.requireTrue(s.getCommittedTip(dependent).Height == 0, "the dependent has a block")
+	s.requireNoPendingChange(1)
+
+	s.requireTrue(executor.EraseDisk(), "%s exceeds the fault bound", executor.ID)
+	executor.Restart()
+	s.requireNoError(s.RunUntil(2*time.Minute, "readiness", func() bool { return executor.GetStatus().Ready }))
+}
