@@ -43,11 +43,19 @@ const (
 	residentBytesPerLiveByte = 2
 )
 
-var heapAllocPattern = regexp.MustCompile(`# HeapAlloc = (\d+)`)
+var heapStatisticsPattern = regexp.MustCompile(`(?s)# HeapAlloc = (\d+).*# HeapIdle = (\d+).*# HeapReleased = (\d+)`)
+
+// heapSample describes a node's heap after a garbage collection.
+type heapSample struct {
+	liveBytes int
+	// freeBytes are the resident pages without an object, which the runtime keeps for the next cycle's garbage.
+	freeBytes int
+}
 
 // memorySeries holds, by interval, the largest figure of any node of one role, in MiB.
 type memorySeries struct {
 	// residentFloor and heapFloor take each node's lowest sample, which a leak raises and a compaction does not.
+	// residentFloor omits heapSample.freeBytes, which follow the garbage of a cycle and not what the node keeps.
 	residentFloor, heapFloor, residentPeak [intervalCount]float64
 }
 
@@ -152,7 +160,7 @@ func (e *experiment) fillSessionCaches() {
 	require.NoError(e.b, clusters.Wait())
 	// The nodes must return the reads' garbage to the system, since it would raise the floors and the control's peak.
 	for _, node := range e.Nodes {
-		_, err := e.fetchLiveHeapBytes(node)
+		_, err := e.fetchHeapSample(node)
 		require.NoError(e.b, err)
 	}
 	time.Sleep(*memoryDuration / intervalCount)
@@ -161,21 +169,24 @@ func (e *experiment) fillSessionCaches() {
 func (e *experiment) recordMemory() (seriesByRole [ledger.RoleExecutor + 1]memorySeries) {
 	nodes := e.ListActiveNodes()
 	for index := range intervalCount {
-		residentBytes, heapBytes := make([][]int, len(nodes)), make([][]int, len(nodes))
+		residentBytes, usedBytes, heapBytes := make([][]int, len(nodes)), make([][]int, len(nodes)), make([][]int, len(nodes))
 		for count, endTime := 0, time.Now().Add(*memoryDuration/intervalCount); count == 0 || time.Now().Before(endTime); count++ {
 			for nodeIndex, node := range nodes {
-				residentBytes[nodeIndex] = append(residentBytes[nodeIndex], e.readResidentBytes(node))
+				earlierBytes := e.readResidentBytes(node)
+				residentBytes[nodeIndex] = append(residentBytes[nodeIndex], earlierBytes)
 				if count%heapSampleStride == 0 {
-					byteCount, err := e.fetchLiveHeapBytes(node)
+					heap, err := e.fetchHeapSample(node)
 					require.NoError(e.b, err)
-					heapBytes[nodeIndex] = append(heapBytes[nodeIndex], byteCount)
+					heapBytes[nodeIndex] = append(heapBytes[nodeIndex], heap.liveBytes)
+					// The runtime may take or release pages on either side of the sample.
+					usedBytes[nodeIndex] = append(usedBytes[nodeIndex], max(earlierBytes, e.readResidentBytes(node))-heap.freeBytes)
 				}
 			}
 			time.Sleep(sampleInterval)
 		}
 		for nodeIndex, node := range nodes {
 			series := &seriesByRole[node.ID.Role()]
-			series.residentFloor[index] = max(series.residentFloor[index], convertToMiB(slices.Min(residentBytes[nodeIndex])))
+			series.residentFloor[index] = max(series.residentFloor[index], convertToMiB(slices.Min(usedBytes[nodeIndex])))
 			series.heapFloor[index] = max(series.heapFloor[index], convertToMiB(slices.Min(heapBytes[nodeIndex])))
 			series.residentPeak[index] = max(series.residentPeak[index], convertToMiB(slices.Max(residentBytes[nodeIndex])))
 		}
@@ -183,21 +194,23 @@ func (e *experiment) recordMemory() (seriesByRole [ledger.RoleExecutor + 1]memor
 	return seriesByRole
 }
 
-func (e *experiment) fetchLiveHeapBytes(node local.Node) (int, error) {
+func (e *experiment) fetchHeapSample(node local.Node) (heapSample, error) {
 	request, err := http.NewRequestWithContext(e.b.Context(), http.MethodGet, "http://node/debug/pprof/heap?gc=1&debug=1", nil)
 	if err != nil {
-		return 0, err
+		return heapSample{}, err
 	}
 	response, err := host.NewAdminClient(node.GetAdminSocketPath()).Do(request)
 	if err != nil {
-		return 0, err
+		return heapSample{}, err
 	}
 	defer func() { _ = response.Body.Close() }()
 	profile, err := io.ReadAll(response.Body)
-	if match := heapAllocPattern.FindSubmatch(profile); match != nil {
-		return strconv.Atoi(string(match[1]))
+	match := heapStatisticsPattern.FindSubmatch(profile)
+	if match == nil {
+		return heapSample{}, errors.Join(errors.New("profile has no heap statistics"), err)
 	}
-	return 0, errors.Join(errors.New("profile has no HeapAlloc"), err)
+	parseBytes := func(index int) int { return require.Value(strconv.Atoi(string(match[index]))) }
+	return heapSample{liveBytes: parseBytes(1), freeBytes: parseBytes(2) - parseBytes(3)}, nil
 }
 
 func (e *experiment) readResidentBytes(node local.Node) int {

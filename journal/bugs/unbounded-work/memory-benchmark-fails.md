@@ -81,6 +81,25 @@ Every other figure passed. The profiles show two causes in an orderer, and both 
 - Pebble's experimental `DisableValueSeparationBySuffix`. It changes the layout of every new table, and its effects on reads and on the
   repair of damage were not measured.
 
-**Open.** Both causes remain. The executors were not profiled: with killed nodes, their resident floor rose from 168 to 179 MiB and their heap
+**Open.** Both causes remain. The executors were not profiled then: with killed nodes, their resident floor rose from 168 to 179 MiB and their heap
 floor from 75.5 to 77.2. Without a fault, that resident floor varied between 150 and 179 MiB after the first minute. The benchmark had not run
 on an idle machine, which it requires, when this was written. Its case with killed nodes [has since passed on one](../../release-runs.md#memory-on-an-idle-machine).
+
+## The executor's resident memory
+
+The case with killed nodes failed again with an executor's resident ratio of 1.12. It ran with two companies on one shard, at 500 transactions a second, on four cores that other tests shared.
+Each executor gave its memory statistics every 5 s, and a heap profile every minute.
+
+**Cause.** The benchmark counted the Go runtime's free pages. The live heap was level, and the profiles of minutes 6 and 9 differed by 1 MiB at most in total.
+Resident memory was 52 MiB of mapped files, the heap's pages in use, its free pages, and about 1 MiB more. The runtime keeps free pages up to about its heap goal, which is twice the live heap and stayed between 140 and 150 MiB.
+The benchmark's forced collections hold the heap below that goal, so the resident size follows the garbage between two of them, and drops only when the runtime happens to release pages.
+In one executor, it dropped by about 17 MiB in each of the two earlier minutes, and not in the last. It is not the table cache.
+
+**Fix.** The test was wrong. A resident floor now omits the free pages, at each forced collection. It still counts the live heap, its fragmentation, and all memory outside the heap. The limits and the peaks are unchanged.
+
+| Run | Executor's resident floor in each minute, MiB | Ratio | Heap floor in minutes 2 and 8, MiB |
+|---|---|---|---|
+| With the free pages | 154, 167, 178, 180, 181, 174, 175, 193 | **1.12** | 73.0, 73.5 |
+| Without them | 129, 144, 147, 149, 149, 151, 150, 151 | 1.01 | 71.8, 75.1 |
+
+Each row is one run. The second passed every limit, also at load averages near 150. The orderers' two causes can still fail it.
