@@ -159,15 +159,6 @@ func TestCopyWrittenBackAfterKillIsDetected(t *testing.T) {
 	}
 }
 
-// Such a tool writes the store's files exactly as the orderer does.
-func TestKnownBugInPlaceWriteBackWithoutTimesIsUndetected(t *testing.T) {
-	var violation error
-	if !isWriteBackDetected(t, &writeBackMethod{skipsUnchanged: true, comparesOnlyContent: true}, 0) {
-		violation = errors.New("the copy counts as the original directory")
-	}
-	require.ExpectFailure(t, violation, "counts as the original")
-}
-
 func TestEachSyncChangesFileWhoseWriteBackIsDetected(t *testing.T) {
 	for _, name := range pebblekv.ListSyncedFileNames() {
 		directory := t.TempDir()

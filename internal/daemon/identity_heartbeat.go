@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -53,6 +54,13 @@ func describeRun(directory string, file *os.File) (identity, constantLines strin
 	status, statusErr := readFileStatus(path)
 	ownIdentity, err := readFileIdentity(file)
 	return string(content), fmt.Sprintln(status.Ctim.Sec, status.Ctim.Nsec) + ownIdentity, errors.Join(readErr, statusErr, err)
+}
+
+// hasCrashed reports whether the last run in directory has not stopped in order, and no other has started.
+func hasCrashed(directory string) bool {
+	recorded, heartbeatErr := os.ReadFile(filepath.Join(directory, heartbeatFileName))
+	identity, identityErr := os.ReadFile(filepath.Join(directory, IdentityFileName))
+	return heartbeatErr == nil && identityErr == nil && bytes.HasPrefix(recorded, identity)
 }
 
 // isOverwrittenDirectory reports whether another program has written to directory since the start of a run that has not stopped in order.

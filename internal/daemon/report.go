@@ -77,10 +77,7 @@ func (c configuration) useLockedStore(use func(*pebblekv.Store) error) error {
 		return err
 	}
 	defer func() { _ = lockFile.Close() }()
-	if err := recordOverwrittenStore(c.config.DataDirectory); err != nil {
-		return err
-	}
-	store, err := pebblekv.Open(c.config.DataDirectory, selectStoreOptions(c.config))
+	store, err := openCheckedStore(c.config.DataDirectory, selectStoreOptions(c.config))
 	if err != nil {
 		return err
 	}

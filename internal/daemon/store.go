@@ -38,13 +38,16 @@ const (
 )
 
 func (d *daemon) openStore() (*pebblekv.Store, error) {
-	if err := recordOverwrittenStore(d.config.DataDirectory); err != nil {
-		return nil, err
-	}
 	options := selectStoreOptions(d.config)
 	options.FileMemoryBytes = d.budget.storeBytes
 	options.Logger, options.OnFatal = d.logger, d.handleFatalStorageError
-	return pebblekv.Open(d.config.DataDirectory, options)
+	store, err := openCheckedStore(d.config.DataDirectory, options)
+	if err == nil && ledger.NodeID(d.config.Node).Role() == ledger.RoleOrderer {
+		if err := startSyncMarker(d.config.DataDirectory, store); err != nil {
+			d.logger.Warn("running without a sync marker", "cause", err)
+		}
+	}
+	return store, err
 }
 
 // convertRecords converts an executor's store of format 1. It opens the store without compactions,

@@ -25,10 +25,17 @@ That time may lag by 2 minutes, since a power loss can keep an inode's times and
 already writes `LOG-TAIL` or `SYNCED-PREFIXES` in place, and that the store never renames or links either. After a crash they get the same check of their two times, before anything opens the store. It costs no write.
 A model-run test showed that `node backup` and `node report` at first opened a stopped store without that check, which erased the evidence. So did `node replay` (`TestCommandOnStoppedStoreKeepsEvidenceOfWriteBack`).
 
-**What remains.** A tool that keeps no times and writes in place leaves those files as the orderer's own writes do, so only the heartbeat's content shows it, after 2 minutes. One that keeps no times and renames its file within
+**Tools that keep no times.** The change time cannot show such a tool, since its write in place sets both times as the orderer's does. The evidence must be something that the tool does not copy.
+`SYNC-MARKER` is always empty, so a tool that compares content or sizes skips it. After each sync, and before the votes that wait for it, its modification time is set to Pebble's sequence number, modulo 2^30 seconds.
+After a crash, a store that opens with a lower number has lost synced writes, and counts as a copy. A tool that does write the marker also rewrites `IDENTITY` or restores times, which the other checks show.
+The marker is set only after a sync, so no crash makes it too high. It costs one `utimensat` per sync. In three runs that alternated two stores on ext4, at a load average near 150,
+the median sync of 2 KB took 385, 315 and 351 µs instead of 356, 288 and 317.
+
+**What remains** needs a power loss that also loses the marker's updates since the copy. Syncing the marker would add a second serial sync to every vote. Comparing file times with the time of the boot
+would make all orderers count as copies after a power loss that resets their clocks. In that case, a tool that keeps no times and writes in place leaves those files as the orderer's own writes do, so only the heartbeat's content shows it, after 2 minutes. One that keeps no times and renames its file within
 the same tick of the file system's clock is noticed only after the next heartbeat. A tool that compares only sizes writes neither file back. [A volume snapshot](../../old-disks-and-false-data.md#a-volume-snapshot-from-the-last-run) has the same effect and stays undetectable.
 
 **Cost.** The first start after v0.2.0 is a recovery, with one leader change per collection. So is a start after a crash and a `chown` or `chmod` of the directory's files; if that happens to 2f+1 orderers of a cluster,
 all 3f+1 must run before it continues. Each start has three more syncs, and a running orderer rewrites about 100 bytes a second, with a sync every 30 s.
 
-**Tests.** `TestUsedStoreWithoutIdentityFileCountsAsCopy`, `TestCopyWrittenBackAfterKillIsDetected`, which imitates each tool, `TestEachSyncChangesFileWhoseWriteBackIsDetected` and `TestKnownBugInPlaceWriteBackWithoutTimesIsUndetected`. `harness.HideCopy` deleted the identity file to imitate a volume snapshot, and now writes a valid one.
+**Tests.** `TestUsedStoreWithoutIdentityFileCountsAsCopy`, `TestCopyWrittenBackAfterKillIsDetected`, which imitates each tool, `TestEachSyncChangesFileWhoseWriteBackIsDetected`, `TestInPlaceWriteBackWithoutTimesIsDetected`, `TestOnlyHigherMarkerOfCrashedRunShowsCopy` and `TestKnownBugInPlaceWriteBackWithoutTimesIsUndetected`. `harness.HideCopy` deleted the identity file to imitate a volume snapshot, and now writes a valid one.

@@ -30,6 +30,7 @@ type Store struct {
 	files           *files.DiskDirectory
 	fileMemoryBytes int64
 	rewriter        rewriter
+	observeSync     func(sequence uint64)
 
 	// Every call holds closeLock for reading, through TryRLock. Close takes it
 	// for writing and keeps it, so later calls fail instead of panicking in Pebble.
@@ -138,13 +139,31 @@ func encodeBatch(pebbleBatch *pebble.Batch, batch *kv.Batch) (err error) {
 
 // Sync implements kv.Store.
 func (s *Store) Sync() error {
+	sequence, err := s.SyncAndGetSequence()
+	if err == nil && s.observeSync != nil {
+		s.observeSync(sequence)
+	}
+	return err
+}
+
+// SyncAndGetSequence is Sync without its observer. The sequence number rises with each write,
+// and no crash makes a later call return a lower one.
+func (s *Store) SyncAndGetSequence() (sequence uint64, _ error) {
 	if !s.closeLock.TryRLock() {
-		return kv.ErrClosed
+		return 0, kv.ErrClosed
 	}
 	defer s.closeLock.RUnlock()
 	// Pebble skips an empty batch, sync included; a log-only record is not empty.
-	return convertError(s.database.LogData(nil, pebble.Sync))
+	batch := s.database.NewBatch()
+	if err := cmp.Or(batch.LogData(nil, nil), batch.Commit(pebble.Sync)); err != nil {
+		return 0, convertError(err) // Pebble may still refer to the batch.
+	}
+	sequence = uint64(batch.SeqNum())
+	return sequence, batch.Close()
 }
+
+// ObserveSyncs makes each successful Sync pass its sequence number to observe before it returns. It must precede concurrent use.
+func (s *Store) ObserveSyncs(observe func(sequence uint64)) { s.observeSync = observe }
 
 // Excise implements kv.Store.
 func (s *Store) Excise(start, end []byte) error {
