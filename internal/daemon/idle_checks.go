@@ -10,7 +10,7 @@ import (
 	"pinegate.example/cordon/internal/node"
 )
 
-// An idle node neither writes nor votes, so its progress shows no fault of its disk or its clock. It therefore tests both
+// An idle node neither writes nor votes, so its progress shows no fault of its disk, its clock or its links. It therefore tests them
 // periodically, and is not ready while a test fails. No test sends a message to or through a filter.
 
 const (
@@ -33,8 +33,8 @@ type checkedMachine struct {
 // AddIdleChecks returns machine with the periodic tests. probeDisk makes a write durable, and runs off the event loop.
 // The simulator adds the tests only on request, since their events would dominate its idle hours.
 func AddIdleChecks(env node.Env, machine node.Machine, probeDisk func() error) node.Machine {
-	if watcher, hasClock := machine.(node.ClockWatcher); hasClock {
-		watcher.WatchClock()
+	if checker, isChecker := machine.(node.PeerChecker); isChecker {
+		checker.EnablePeerChecks()
 	}
 	m := &checkedMachine{Machine: machine, env: env, probeDisk: probeDisk, lag: node.NewLagMonitor(env, node.ContributionTimeout)}
 	m.timer = node.NewPeriodicTimer(env, m.startProbe)

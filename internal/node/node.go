@@ -33,10 +33,10 @@ type FileOwner interface {
 	NewScrubber() Scrubber
 }
 
-// ClockWatcher is a Machine that cannot do its part with a wrong clock.
-type ClockWatcher interface {
-	// WatchClock precedes Start. It makes the machine compare its clock with its peers' periodically, and report a difference in its status.
-	WatchClock()
+// PeerChecker is a Machine that can find its own faults by a comparison with its peers.
+type PeerChecker interface {
+	// EnablePeerChecks precedes Start. It makes the machine compare periodically, and report a fault in its status.
+	EnablePeerChecks()
 }
 
 // Scrubber verifies stored files in steps.

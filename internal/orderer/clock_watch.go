@@ -9,28 +9,31 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-const clockWatchPeriod = 2 * time.Second
+const peerCheckPeriod = 2 * time.Second
 
 // clockWatch compares this orderer's clock with those of its cluster's other orderers, periodically and on each new connection.
 // It needs no block, so it also works in an idle cluster.
 type clockWatch struct {
 	orderer *Orderer
-	// timer is nil before WatchClock. The orderer then only answers.
+	// timer is nil before EnablePeerChecks. The orderer then only answers.
 	timer node.Timer
 	// differingPeers has the connected peers whose last answer was over ledger.MaxClockError outside its round trip.
 	differingPeers map[ledger.NodeID]bool
 }
 
-// WatchClock implements node.ClockWatcher.
-func (o *Orderer) WatchClock() {
-	o.clockWatch.timer = node.NewPeriodicTimer(o.env, o.clockWatch.startRound)
+// EnablePeerChecks implements node.PeerChecker.
+func (o *Orderer) EnablePeerChecks() {
+	o.clockWatch.timer = node.NewPeriodicTimer(o.env, func() {
+		o.clockWatch.startRound()
+		o.partnerWatch.startRound()
+	})
 }
 
 func (w *clockWatch) startRound() {
 	if w.timer == nil {
 		return
 	}
-	w.timer.Reset(clockWatchPeriod)
+	w.timer.Reset(peerCheckPeriod)
 	for _, peer := range w.orderer.clusterPeers {
 		w.sendRequest(peer)
 	}

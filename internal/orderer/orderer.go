@@ -61,6 +61,7 @@ type Orderer struct {
 	fetcher      *fetch.Fetcher
 	cacheUsage   bodies.CacheUsage
 	clockWatch   *clockWatch
+	partnerWatch *partnerWatch
 	// readyAt is when wasRecentlyReady last found every log ready.
 	readyAt time.Time
 	// backfillThrottle lets the backfills of all collections take turns.
@@ -78,6 +79,7 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 		logByID:            map[ledger.CollectionID]*collectionLog{}, frontiers: vector.Frontiers{},
 	}
 	o.clockWatch = &clockWatch{orderer: o, differingPeers: map[ledger.NodeID]bool{}}
+	o.partnerWatch = newPartnerWatch(o)
 	o.announcer = vector.NewAnnouncer(env, o.self, directory, o.frontiers)
 	o.blockBudget = budget.New(env, directory.Parameters, o.self, o.pacer.AddLateness)
 	o.pacer.HandleFirewallLatency = o.blockBudget.AddFirewallLatency
@@ -175,12 +177,17 @@ func (o *Orderer) Start() {
 // HandleMessage implements node.Machine.
 func (o *Orderer) HandleMessage(from ledger.NodeID, message *wire.Message) {
 	log := o.logByID[ledger.CollectionID(message.Collection)]
+	if message.GetClockCheck().GetAnswer() {
+		o.partnerWatch.noteClockAnswer(from)
+	}
 	var err error
 	switch {
 	case from.Role() == ledger.RoleClient:
 		err = o.handleClientMessage(from, log, message)
 	case message.GetClockCheck() != nil && slices.Contains(o.clusterPeers, from):
 		o.clockWatch.handleCheck(from, log, message)
+	case message.GetPartnerCheck() != nil && slices.Contains(o.clusterPeers, from):
+		o.partnerWatch.handleCheck(from, log, message.GetPartnerCheck())
 	case log != nil && (log.isFormerMember(from) || log.isWithheld(from, message, false)) && !log.isArchiveQuery(from, message):
 		// Nobody has told the sender, so this is no misbehavior.
 	case from.Role() == ledger.RoleOrderer && o.isSharedWith(from, message) && o.fetcher.HandleMessage(from, message):

@@ -28,6 +28,9 @@ func (o *Orderer) describeUnreadyCause() string {
 		return fmt.Sprintf("its clock differs from those of its cluster by over %s", ledger.MaxClockError)
 	}
 	for _, l := range o.logs {
+		if o.partnerWatch.isCutOff(l) {
+			return fmt.Sprintf("it needs connections to the orderers of %s in %s, which its peers have", strings.Join(l.listUnreachablePartners(), ", "), l.collection.Name)
+		}
 		if l.voter != nil || l.isExemptFromReadiness() {
 			continue
 		}
@@ -223,7 +226,12 @@ func (l *collectionLog) lacksPartners() bool {
 		reporters := slices.DeleteFunc(slices.Clone(l.committee.Voters), func(id ledger.NodeID) bool { return !l.catchUp.lacksPartners[id] })
 		return l.catchUp.needsHeights() && len(reporters) > l.directory.OrdererFaults
 	}
-	return l.voter.replica.IsRecoveryBlocked() || !l.committee.ContainsQuorum(slices.DeleteFunc(slices.Clone(l.committee.Voters), func(id ledger.NodeID) bool {
-		return id.Cluster().Company != l.self.Cluster().Company && (l.env.IsLinkDown(id) || l.isFormerMember(id))
+	return l.voter.replica.IsRecoveryBlocked() || !l.hasQuorumWithout(l.env.IsLinkDown)
+}
+
+// hasQuorumWithout reports whether this company's voters have a quorum with those of the current partners that are not missing.
+func (l *collectionLog) hasQuorumWithout(isMissing func(ledger.NodeID) bool) bool {
+	return l.committee.ContainsQuorum(slices.DeleteFunc(slices.Clone(l.committee.Voters), func(id ledger.NodeID) bool {
+		return id.Cluster().Company != l.self.Cluster().Company && (isMissing(id) || l.isFormerMember(id))
 	}))
 }

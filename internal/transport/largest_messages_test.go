@@ -103,7 +103,7 @@ func listLargestBetweenOrderers() []proto.Message {
 		&wire.FetchControl{ChunkIndexes: repeatElement[uint32](4095, 4096)}, &wire.DeliveryRequest{},
 		&wire.Deliveries{Deliveries: repeatElement(&wire.Delivery{CrossBatches: splitBytes(ledger.MaxBlockBytes/8, ledger.MaxBatchesPerBlock)}, 16)},
 		&wire.Renewal{Signatures: slices.Repeat([][]byte{make([]byte, crypto.SignatureSize)}, 32)},
-		&wire.AnchorRequest{}, &wire.HistoryRequest{}, &wire.KeyCheck{}, &wire.ClockCheck{},
+		&wire.AnchorRequest{}, &wire.HistoryRequest{}, &wire.KeyCheck{}, &wire.ClockCheck{}, &wire.PartnerCheck{},
 	}
 }
 

@@ -135,6 +135,7 @@ type Message struct {
 	//	*Message_BlockInterval
 	//	*Message_RetentionStatus
 	//	*Message_VersionHold
+	//	*Message_PartnerCheck
 	//	*Message_Attestations
 	//	*Message_Checkpoint
 	//	*Message_AnchorRequest
@@ -500,6 +501,15 @@ func (x *Message) GetVersionHold() *VersionHold {
 	return nil
 }
 
+func (x *Message) GetPartnerCheck() *PartnerCheck {
+	if x != nil {
+		if x, ok := x.Body.(*Message_PartnerCheck); ok {
+			return x.PartnerCheck
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetAttestations() *Attestations {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Attestations); ok {
@@ -775,6 +785,11 @@ type Message_VersionHold struct {
 	VersionHold *VersionHold `protobuf:"bytes,141,opt,name=version_hold,json=versionHold,proto3,oneof"`
 }
 
+type Message_PartnerCheck struct {
+	// Since wire version 4.
+	PartnerCheck *PartnerCheck `protobuf:"bytes,149,opt,name=partner_check,json=partnerCheck,proto3,oneof"`
+}
+
 type Message_Attestations struct {
 	Attestations *Attestations `protobuf:"bytes,9,opt,name=attestations,proto3,oneof"`
 }
@@ -897,6 +912,8 @@ func (*Message_BlockInterval) isMessage_Body() {}
 func (*Message_RetentionStatus) isMessage_Body() {}
 
 func (*Message_VersionHold) isMessage_Body() {}
+
+func (*Message_PartnerCheck) isMessage_Body() {}
 
 func (*Message_Attestations) isMessage_Body() {}
 
@@ -1063,7 +1080,7 @@ func (x *ChangeNotice) GetPosition() uint64 {
 	return 0
 }
 
-// ClockCheck asks a leader for its clock, in format 2. Only the asker's status depends on the answer.
+// ClockCheck asks a voter, or an orderer of the same cluster, for its clock. Since format 2. Only the asker's status depends on the answer.
 type ClockCheck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The asker's clock, which the answer repeats.
@@ -1125,6 +1142,60 @@ func (x *ClockCheck) GetAnsweredAtNs() int64 {
 	return 0
 }
 
+// PartnerCheck is repeated by a voter that reaches too few of the other members' voters for a quorum. It affects only readiness.
+type PartnerCheck struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Answer bool                   `protobuf:"varint,1,opt,name=answer,proto3" json:"answer,omitempty"`
+	// In an answer, whether enough of those voters have recently answered the sender.
+	ReachesPartners bool `protobuf:"varint,2,opt,name=reaches_partners,json=reachesPartners,proto3" json:"reaches_partners,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *PartnerCheck) Reset() {
+	*x = PartnerCheck{}
+	mi := &file_cordon_v1_message_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartnerCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartnerCheck) ProtoMessage() {}
+
+func (x *PartnerCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_message_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartnerCheck.ProtoReflect.Descriptor instead.
+func (*PartnerCheck) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PartnerCheck) GetAnswer() bool {
+	if x != nil {
+		return x.Answer
+	}
+	return false
+}
+
+func (x *PartnerCheck) GetReachesPartners() bool {
+	if x != nil {
+		return x.ReachesPartners
+	}
+	return false
+}
+
 // Ping measures a round trip. The receiver returns it as an answer.
 type Ping struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1136,7 +1207,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_cordon_v1_message_proto_msgTypes[4]
+	mi := &file_cordon_v1_message_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1219,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[4]
+	mi := &file_cordon_v1_message_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1232,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{4}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ping) GetNonce() uint64 {
@@ -1189,7 +1260,7 @@ type SlowOrderers struct {
 
 func (x *SlowOrderers) Reset() {
 	*x = SlowOrderers{}
-	mi := &file_cordon_v1_message_proto_msgTypes[5]
+	mi := &file_cordon_v1_message_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1272,7 @@ func (x *SlowOrderers) String() string {
 func (*SlowOrderers) ProtoMessage() {}
 
 func (x *SlowOrderers) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[5]
+	mi := &file_cordon_v1_message_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1285,7 @@ func (x *SlowOrderers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowOrderers.ProtoReflect.Descriptor instead.
 func (*SlowOrderers) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SlowOrderers) GetIndexMask() uint32 {
@@ -1235,7 +1306,7 @@ type AnnouncementRequest struct {
 
 func (x *AnnouncementRequest) Reset() {
 	*x = AnnouncementRequest{}
-	mi := &file_cordon_v1_message_proto_msgTypes[6]
+	mi := &file_cordon_v1_message_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1318,7 @@ func (x *AnnouncementRequest) String() string {
 func (*AnnouncementRequest) ProtoMessage() {}
 
 func (x *AnnouncementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[6]
+	mi := &file_cordon_v1_message_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1331,7 @@ func (x *AnnouncementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnouncementRequest.ProtoReflect.Descriptor instead.
 func (*AnnouncementRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AnnouncementRequest) GetDependency() uint64 {
@@ -1289,7 +1360,7 @@ type Announcements struct {
 
 func (x *Announcements) Reset() {
 	*x = Announcements{}
-	mi := &file_cordon_v1_message_proto_msgTypes[7]
+	mi := &file_cordon_v1_message_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1372,7 @@ func (x *Announcements) String() string {
 func (*Announcements) ProtoMessage() {}
 
 func (x *Announcements) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[7]
+	mi := &file_cordon_v1_message_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1385,7 @@ func (x *Announcements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcements.ProtoReflect.Descriptor instead.
 func (*Announcements) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Announcements) GetAnnouncements() []*Announcement {
@@ -1354,7 +1425,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_cordon_v1_message_proto_msgTypes[8]
+	mi := &file_cordon_v1_message_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1437,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[8]
+	mi := &file_cordon_v1_message_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1450,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Announcement) GetDependency() uint64 {
@@ -1443,7 +1514,7 @@ type CatchUpRequest struct {
 
 func (x *CatchUpRequest) Reset() {
 	*x = CatchUpRequest{}
-	mi := &file_cordon_v1_message_proto_msgTypes[9]
+	mi := &file_cordon_v1_message_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1526,7 @@ func (x *CatchUpRequest) String() string {
 func (*CatchUpRequest) ProtoMessage() {}
 
 func (x *CatchUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[9]
+	mi := &file_cordon_v1_message_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1539,7 @@ func (x *CatchUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpRequest.ProtoReflect.Descriptor instead.
 func (*CatchUpRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CatchUpRequest) GetNonce() uint64 {
@@ -1512,7 +1583,7 @@ type CatchUpAnswer struct {
 
 func (x *CatchUpAnswer) Reset() {
 	*x = CatchUpAnswer{}
-	mi := &file_cordon_v1_message_proto_msgTypes[10]
+	mi := &file_cordon_v1_message_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1595,7 @@ func (x *CatchUpAnswer) String() string {
 func (*CatchUpAnswer) ProtoMessage() {}
 
 func (x *CatchUpAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[10]
+	mi := &file_cordon_v1_message_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1608,7 @@ func (x *CatchUpAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpAnswer.ProtoReflect.Descriptor instead.
 func (*CatchUpAnswer) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CatchUpAnswer) GetNonce() uint64 {
@@ -1614,7 +1685,7 @@ type DeliveryRequest struct {
 
 func (x *DeliveryRequest) Reset() {
 	*x = DeliveryRequest{}
-	mi := &file_cordon_v1_message_proto_msgTypes[11]
+	mi := &file_cordon_v1_message_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1697,7 @@ func (x *DeliveryRequest) String() string {
 func (*DeliveryRequest) ProtoMessage() {}
 
 func (x *DeliveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[11]
+	mi := &file_cordon_v1_message_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1710,7 @@ func (x *DeliveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryRequest.ProtoReflect.Descriptor instead.
 func (*DeliveryRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeliveryRequest) GetFirstHeight() uint64 {
@@ -1666,7 +1737,7 @@ type Deliveries struct {
 
 func (x *Deliveries) Reset() {
 	*x = Deliveries{}
-	mi := &file_cordon_v1_message_proto_msgTypes[12]
+	mi := &file_cordon_v1_message_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1749,7 @@ func (x *Deliveries) String() string {
 func (*Deliveries) ProtoMessage() {}
 
 func (x *Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[12]
+	mi := &file_cordon_v1_message_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1762,7 @@ func (x *Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliveries.ProtoReflect.Descriptor instead.
 func (*Deliveries) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Deliveries) GetDeliveries() []*Delivery {
@@ -1713,7 +1784,7 @@ type WitnessState struct {
 
 func (x *WitnessState) Reset() {
 	*x = WitnessState{}
-	mi := &file_cordon_v1_message_proto_msgTypes[13]
+	mi := &file_cordon_v1_message_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1796,7 @@ func (x *WitnessState) String() string {
 func (*WitnessState) ProtoMessage() {}
 
 func (x *WitnessState) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[13]
+	mi := &file_cordon_v1_message_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1809,7 @@ func (x *WitnessState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessState.ProtoReflect.Descriptor instead.
 func (*WitnessState) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WitnessState) GetRecovering() bool {
@@ -1765,7 +1836,7 @@ type ChangeApprovals struct {
 
 func (x *ChangeApprovals) Reset() {
 	*x = ChangeApprovals{}
-	mi := &file_cordon_v1_message_proto_msgTypes[14]
+	mi := &file_cordon_v1_message_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1848,7 @@ func (x *ChangeApprovals) String() string {
 func (*ChangeApprovals) ProtoMessage() {}
 
 func (x *ChangeApprovals) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[14]
+	mi := &file_cordon_v1_message_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1861,7 @@ func (x *ChangeApprovals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeApprovals.ProtoReflect.Descriptor instead.
 func (*ChangeApprovals) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangeApprovals) GetApprovals() []*ChangeApproval {
@@ -1811,7 +1882,7 @@ type IntervalRequest struct {
 
 func (x *IntervalRequest) Reset() {
 	*x = IntervalRequest{}
-	mi := &file_cordon_v1_message_proto_msgTypes[15]
+	mi := &file_cordon_v1_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1894,7 @@ func (x *IntervalRequest) String() string {
 func (*IntervalRequest) ProtoMessage() {}
 
 func (x *IntervalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[15]
+	mi := &file_cordon_v1_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1907,7 @@ func (x *IntervalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntervalRequest.ProtoReflect.Descriptor instead.
 func (*IntervalRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{15}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IntervalRequest) GetStepCount() uint32 {
@@ -1857,7 +1928,7 @@ type BudgetRequest struct {
 
 func (x *BudgetRequest) Reset() {
 	*x = BudgetRequest{}
-	mi := &file_cordon_v1_message_proto_msgTypes[16]
+	mi := &file_cordon_v1_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1940,7 @@ func (x *BudgetRequest) String() string {
 func (*BudgetRequest) ProtoMessage() {}
 
 func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[16]
+	mi := &file_cordon_v1_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +1953,7 @@ func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetRequest.ProtoReflect.Descriptor instead.
 func (*BudgetRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{16}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BudgetRequest) GetStep() uint32 {
@@ -1907,7 +1978,7 @@ type RetentionStatus struct {
 
 func (x *RetentionStatus) Reset() {
 	*x = RetentionStatus{}
-	mi := &file_cordon_v1_message_proto_msgTypes[17]
+	mi := &file_cordon_v1_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +1990,7 @@ func (x *RetentionStatus) String() string {
 func (*RetentionStatus) ProtoMessage() {}
 
 func (x *RetentionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[17]
+	mi := &file_cordon_v1_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2003,7 @@ func (x *RetentionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionStatus.ProtoReflect.Descriptor instead.
 func (*RetentionStatus) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{17}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RetentionStatus) GetReleasedHeight() uint64 {
@@ -1966,7 +2037,7 @@ type VersionHold struct {
 
 func (x *VersionHold) Reset() {
 	*x = VersionHold{}
-	mi := &file_cordon_v1_message_proto_msgTypes[18]
+	mi := &file_cordon_v1_message_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2049,7 @@ func (x *VersionHold) String() string {
 func (*VersionHold) ProtoMessage() {}
 
 func (x *VersionHold) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[18]
+	mi := &file_cordon_v1_message_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2062,7 @@ func (x *VersionHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionHold.ProtoReflect.Descriptor instead.
 func (*VersionHold) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{18}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VersionHold) GetIsRequested() bool {
@@ -2014,7 +2085,7 @@ type BlockInterval struct {
 
 func (x *BlockInterval) Reset() {
 	*x = BlockInterval{}
-	mi := &file_cordon_v1_message_proto_msgTypes[19]
+	mi := &file_cordon_v1_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2097,7 @@ func (x *BlockInterval) String() string {
 func (*BlockInterval) ProtoMessage() {}
 
 func (x *BlockInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[19]
+	mi := &file_cordon_v1_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2110,7 @@ func (x *BlockInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockInterval.ProtoReflect.Descriptor instead.
 func (*BlockInterval) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{19}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BlockInterval) GetStep() uint32 {
@@ -2072,7 +2143,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_cordon_v1_message_proto_msgTypes[20]
+	mi := &file_cordon_v1_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2155,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[20]
+	mi := &file_cordon_v1_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2168,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{20}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Probe) GetFirst() uint64 {
@@ -2156,7 +2227,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_cordon_v1_message_proto_msgTypes[21]
+	mi := &file_cordon_v1_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2239,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[21]
+	mi := &file_cordon_v1_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2252,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{21}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Ack) GetNext() uint64 {
@@ -2276,7 +2347,7 @@ type Receipts struct {
 
 func (x *Receipts) Reset() {
 	*x = Receipts{}
-	mi := &file_cordon_v1_message_proto_msgTypes[22]
+	mi := &file_cordon_v1_message_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2359,7 @@ func (x *Receipts) String() string {
 func (*Receipts) ProtoMessage() {}
 
 func (x *Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[22]
+	mi := &file_cordon_v1_message_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2372,7 @@ func (x *Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
 func (*Receipts) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{22}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Receipts) GetSubmissionId() []byte {
@@ -2378,7 +2449,7 @@ type BundleReceipts struct {
 
 func (x *BundleReceipts) Reset() {
 	*x = BundleReceipts{}
-	mi := &file_cordon_v1_message_proto_msgTypes[23]
+	mi := &file_cordon_v1_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2461,7 @@ func (x *BundleReceipts) String() string {
 func (*BundleReceipts) ProtoMessage() {}
 
 func (x *BundleReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[23]
+	mi := &file_cordon_v1_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2474,7 @@ func (x *BundleReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleReceipts.ProtoReflect.Descriptor instead.
 func (*BundleReceipts) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{23}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BundleReceipts) GetStatement() []byte {
@@ -2459,7 +2530,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_cordon_v1_message_proto_msgTypes[24]
+	mi := &file_cordon_v1_message_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2542,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[24]
+	mi := &file_cordon_v1_message_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2555,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{24}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Rejection) GetSubmissionId() []byte {
@@ -2505,7 +2576,7 @@ var File_cordon_v1_message_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\x94\x16\n" +
+	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\xd5\x16\n" +
 	"\aMessage\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -2550,7 +2621,8 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x04ping\x18* \x01(\v2\x0f.cordon.v1.PingH\x00R\x04ping\x12A\n" +
 	"\x0eblock_interval\x18o \x01(\v2\x18.cordon.v1.BlockIntervalH\x00R\rblockInterval\x12H\n" +
 	"\x10retention_status\x18\x8c\x01 \x01(\v2\x1a.cordon.v1.RetentionStatusH\x00R\x0fretentionStatus\x12<\n" +
-	"\fversion_hold\x18\x8d\x01 \x01(\v2\x16.cordon.v1.VersionHoldH\x00R\vversionHold\x12=\n" +
+	"\fversion_hold\x18\x8d\x01 \x01(\v2\x16.cordon.v1.VersionHoldH\x00R\vversionHold\x12?\n" +
+	"\rpartner_check\x18\x95\x01 \x01(\v2\x17.cordon.v1.PartnerCheckH\x00R\fpartnerCheck\x12=\n" +
 	"\fattestations\x18\t \x01(\v2\x17.cordon.v1.AttestationsH\x00R\fattestations\x12=\n" +
 	"\n" +
 	"checkpoint\x18\x14 \x01(\v2\x1b.cordon.v1.StableCheckpointH\x00R\n" +
@@ -2583,7 +2655,10 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"ClockCheck\x12\x1e\n" +
 	"\vasked_at_ns\x18\x01 \x01(\x10R\taskedAtNs\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\x12$\n" +
-	"\x0eanswered_at_ns\x18\x03 \x01(\x10R\fansweredAtNs\"4\n" +
+	"\x0eanswered_at_ns\x18\x03 \x01(\x10R\fansweredAtNs\"Q\n" +
+	"\fPartnerCheck\x12\x16\n" +
+	"\x06answer\x18\x01 \x01(\bR\x06answer\x12)\n" +
+	"\x10reaches_partners\x18\x02 \x01(\bR\x0freachesPartners\"4\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\"-\n" +
@@ -2723,126 +2798,128 @@ func file_cordon_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_cordon_v1_message_proto_goTypes = []any{
 	(RejectionReason)(0),           // 0: cordon.v1.RejectionReason
 	(*Message)(nil),                // 1: cordon.v1.Message
 	(*KeyCheck)(nil),               // 2: cordon.v1.KeyCheck
 	(*ChangeNotice)(nil),           // 3: cordon.v1.ChangeNotice
 	(*ClockCheck)(nil),             // 4: cordon.v1.ClockCheck
-	(*Ping)(nil),                   // 5: cordon.v1.Ping
-	(*SlowOrderers)(nil),           // 6: cordon.v1.SlowOrderers
-	(*AnnouncementRequest)(nil),    // 7: cordon.v1.AnnouncementRequest
-	(*Announcements)(nil),          // 8: cordon.v1.Announcements
-	(*Announcement)(nil),           // 9: cordon.v1.Announcement
-	(*CatchUpRequest)(nil),         // 10: cordon.v1.CatchUpRequest
-	(*CatchUpAnswer)(nil),          // 11: cordon.v1.CatchUpAnswer
-	(*DeliveryRequest)(nil),        // 12: cordon.v1.DeliveryRequest
-	(*Deliveries)(nil),             // 13: cordon.v1.Deliveries
-	(*WitnessState)(nil),           // 14: cordon.v1.WitnessState
-	(*ChangeApprovals)(nil),        // 15: cordon.v1.ChangeApprovals
-	(*IntervalRequest)(nil),        // 16: cordon.v1.IntervalRequest
-	(*BudgetRequest)(nil),          // 17: cordon.v1.BudgetRequest
-	(*RetentionStatus)(nil),        // 18: cordon.v1.RetentionStatus
-	(*VersionHold)(nil),            // 19: cordon.v1.VersionHold
-	(*BlockInterval)(nil),          // 20: cordon.v1.BlockInterval
-	(*Probe)(nil),                  // 21: cordon.v1.Probe
-	(*Ack)(nil),                    // 22: cordon.v1.Ack
-	(*Receipts)(nil),               // 23: cordon.v1.Receipts
-	(*BundleReceipts)(nil),         // 24: cordon.v1.BundleReceipts
-	(*Rejection)(nil),              // 25: cordon.v1.Rejection
-	(*FetchHeader)(nil),            // 26: cordon.v1.FetchHeader
-	(*CertificateRevocation)(nil),  // 27: cordon.v1.CertificateRevocation
-	(*Proposal)(nil),               // 28: cordon.v1.Proposal
-	(*Votes)(nil),                  // 29: cordon.v1.Votes
-	(*TermStart)(nil),              // 30: cordon.v1.TermStart
-	(*Status)(nil),                 // 31: cordon.v1.Status
-	(*BlockRequest)(nil),           // 32: cordon.v1.BlockRequest
-	(*Blocks)(nil),                 // 33: cordon.v1.Blocks
-	(*BatchRequest)(nil),           // 34: cordon.v1.BatchRequest
-	(*Batches)(nil),                // 35: cordon.v1.Batches
-	(*BatchFetch)(nil),             // 36: cordon.v1.BatchFetch
-	(*Availability)(nil),           // 37: cordon.v1.Availability
-	(*Attestations)(nil),           // 38: cordon.v1.Attestations
-	(*StableCheckpoint)(nil),       // 39: cordon.v1.StableCheckpoint
-	(*AnchorRequest)(nil),          // 40: cordon.v1.AnchorRequest
-	(*Anchor)(nil),                 // 41: cordon.v1.Anchor
-	(*HistoryRequest)(nil),         // 42: cordon.v1.HistoryRequest
-	(*HistoryPage)(nil),            // 43: cordon.v1.HistoryPage
-	(*Renewal)(nil),                // 44: cordon.v1.Renewal
-	(*FetchControl)(nil),           // 45: cordon.v1.FetchControl
-	(*Delivery)(nil),               // 46: cordon.v1.Delivery
-	(*Release)(nil),                // 47: cordon.v1.Release
-	(*StreamedBatch)(nil),          // 48: cordon.v1.StreamedBatch
-	(*ExecutorMessage)(nil),        // 49: cordon.v1.ExecutorMessage
-	(*Incarnation)(nil),            // 50: cordon.v1.Incarnation
-	(*ChangeApproval)(nil),         // 51: cordon.v1.ChangeApproval
-	(*ReleaseKeyAnnouncement)(nil), // 52: cordon.v1.ReleaseKeyAnnouncement
+	(*PartnerCheck)(nil),           // 5: cordon.v1.PartnerCheck
+	(*Ping)(nil),                   // 6: cordon.v1.Ping
+	(*SlowOrderers)(nil),           // 7: cordon.v1.SlowOrderers
+	(*AnnouncementRequest)(nil),    // 8: cordon.v1.AnnouncementRequest
+	(*Announcements)(nil),          // 9: cordon.v1.Announcements
+	(*Announcement)(nil),           // 10: cordon.v1.Announcement
+	(*CatchUpRequest)(nil),         // 11: cordon.v1.CatchUpRequest
+	(*CatchUpAnswer)(nil),          // 12: cordon.v1.CatchUpAnswer
+	(*DeliveryRequest)(nil),        // 13: cordon.v1.DeliveryRequest
+	(*Deliveries)(nil),             // 14: cordon.v1.Deliveries
+	(*WitnessState)(nil),           // 15: cordon.v1.WitnessState
+	(*ChangeApprovals)(nil),        // 16: cordon.v1.ChangeApprovals
+	(*IntervalRequest)(nil),        // 17: cordon.v1.IntervalRequest
+	(*BudgetRequest)(nil),          // 18: cordon.v1.BudgetRequest
+	(*RetentionStatus)(nil),        // 19: cordon.v1.RetentionStatus
+	(*VersionHold)(nil),            // 20: cordon.v1.VersionHold
+	(*BlockInterval)(nil),          // 21: cordon.v1.BlockInterval
+	(*Probe)(nil),                  // 22: cordon.v1.Probe
+	(*Ack)(nil),                    // 23: cordon.v1.Ack
+	(*Receipts)(nil),               // 24: cordon.v1.Receipts
+	(*BundleReceipts)(nil),         // 25: cordon.v1.BundleReceipts
+	(*Rejection)(nil),              // 26: cordon.v1.Rejection
+	(*FetchHeader)(nil),            // 27: cordon.v1.FetchHeader
+	(*CertificateRevocation)(nil),  // 28: cordon.v1.CertificateRevocation
+	(*Proposal)(nil),               // 29: cordon.v1.Proposal
+	(*Votes)(nil),                  // 30: cordon.v1.Votes
+	(*TermStart)(nil),              // 31: cordon.v1.TermStart
+	(*Status)(nil),                 // 32: cordon.v1.Status
+	(*BlockRequest)(nil),           // 33: cordon.v1.BlockRequest
+	(*Blocks)(nil),                 // 34: cordon.v1.Blocks
+	(*BatchRequest)(nil),           // 35: cordon.v1.BatchRequest
+	(*Batches)(nil),                // 36: cordon.v1.Batches
+	(*BatchFetch)(nil),             // 37: cordon.v1.BatchFetch
+	(*Availability)(nil),           // 38: cordon.v1.Availability
+	(*Attestations)(nil),           // 39: cordon.v1.Attestations
+	(*StableCheckpoint)(nil),       // 40: cordon.v1.StableCheckpoint
+	(*AnchorRequest)(nil),          // 41: cordon.v1.AnchorRequest
+	(*Anchor)(nil),                 // 42: cordon.v1.Anchor
+	(*HistoryRequest)(nil),         // 43: cordon.v1.HistoryRequest
+	(*HistoryPage)(nil),            // 44: cordon.v1.HistoryPage
+	(*Renewal)(nil),                // 45: cordon.v1.Renewal
+	(*FetchControl)(nil),           // 46: cordon.v1.FetchControl
+	(*Delivery)(nil),               // 47: cordon.v1.Delivery
+	(*Release)(nil),                // 48: cordon.v1.Release
+	(*StreamedBatch)(nil),          // 49: cordon.v1.StreamedBatch
+	(*ExecutorMessage)(nil),        // 50: cordon.v1.ExecutorMessage
+	(*Incarnation)(nil),            // 51: cordon.v1.Incarnation
+	(*ChangeApproval)(nil),         // 52: cordon.v1.ChangeApproval
+	(*ReleaseKeyAnnouncement)(nil), // 53: cordon.v1.ReleaseKeyAnnouncement
 }
 var file_cordon_v1_message_proto_depIdxs = []int32{
-	26, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
-	23, // 1: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
-	25, // 2: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
-	24, // 3: cordon.v1.Message.bundle_receipts:type_name -> cordon.v1.BundleReceipts
+	27, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
+	24, // 1: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
+	26, // 2: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
+	25, // 3: cordon.v1.Message.bundle_receipts:type_name -> cordon.v1.BundleReceipts
 	2,  // 4: cordon.v1.Message.key_check:type_name -> cordon.v1.KeyCheck
 	3,  // 5: cordon.v1.Message.change_notice:type_name -> cordon.v1.ChangeNotice
-	27, // 6: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
-	28, // 7: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
-	29, // 8: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
-	30, // 9: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
-	31, // 10: cordon.v1.Message.status:type_name -> cordon.v1.Status
-	32, // 11: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
-	33, // 12: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
-	34, // 13: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
+	28, // 6: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
+	29, // 7: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
+	30, // 8: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
+	31, // 9: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
+	32, // 10: cordon.v1.Message.status:type_name -> cordon.v1.Status
+	33, // 11: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
+	34, // 12: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
+	35, // 13: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
 	4,  // 14: cordon.v1.Message.clock_check:type_name -> cordon.v1.ClockCheck
-	16, // 15: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
-	17, // 16: cordon.v1.Message.budget_request:type_name -> cordon.v1.BudgetRequest
-	15, // 17: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
-	6,  // 18: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
-	7,  // 19: cordon.v1.Message.announcement_request:type_name -> cordon.v1.AnnouncementRequest
-	8,  // 20: cordon.v1.Message.announcements:type_name -> cordon.v1.Announcements
-	10, // 21: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
-	11, // 22: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
-	12, // 23: cordon.v1.Message.delivery_request:type_name -> cordon.v1.DeliveryRequest
-	13, // 24: cordon.v1.Message.deliveries:type_name -> cordon.v1.Deliveries
-	35, // 25: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
-	36, // 26: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
-	37, // 27: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
-	5,  // 28: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
-	20, // 29: cordon.v1.Message.block_interval:type_name -> cordon.v1.BlockInterval
-	18, // 30: cordon.v1.Message.retention_status:type_name -> cordon.v1.RetentionStatus
-	19, // 31: cordon.v1.Message.version_hold:type_name -> cordon.v1.VersionHold
-	38, // 32: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
-	39, // 33: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	40, // 34: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
-	41, // 35: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
-	42, // 36: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
-	43, // 37: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
-	44, // 38: cordon.v1.Message.renewal:type_name -> cordon.v1.Renewal
-	45, // 39: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
-	46, // 40: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
-	47, // 41: cordon.v1.Message.release:type_name -> cordon.v1.Release
-	21, // 42: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
-	22, // 43: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
-	48, // 44: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
-	49, // 45: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
-	9,  // 46: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
-	50, // 47: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
-	39, // 48: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	14, // 49: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
-	46, // 50: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
-	50, // 51: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
-	51, // 52: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
-	39, // 53: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	52, // 54: cordon.v1.Probe.release_key:type_name -> cordon.v1.ReleaseKeyAnnouncement
-	39, // 55: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	23, // 56: cordon.v1.BundleReceipts.answers:type_name -> cordon.v1.Receipts
-	0,  // 57: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	17, // 15: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
+	18, // 16: cordon.v1.Message.budget_request:type_name -> cordon.v1.BudgetRequest
+	16, // 17: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
+	7,  // 18: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
+	8,  // 19: cordon.v1.Message.announcement_request:type_name -> cordon.v1.AnnouncementRequest
+	9,  // 20: cordon.v1.Message.announcements:type_name -> cordon.v1.Announcements
+	11, // 21: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
+	12, // 22: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
+	13, // 23: cordon.v1.Message.delivery_request:type_name -> cordon.v1.DeliveryRequest
+	14, // 24: cordon.v1.Message.deliveries:type_name -> cordon.v1.Deliveries
+	36, // 25: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
+	37, // 26: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
+	38, // 27: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
+	6,  // 28: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
+	21, // 29: cordon.v1.Message.block_interval:type_name -> cordon.v1.BlockInterval
+	19, // 30: cordon.v1.Message.retention_status:type_name -> cordon.v1.RetentionStatus
+	20, // 31: cordon.v1.Message.version_hold:type_name -> cordon.v1.VersionHold
+	5,  // 32: cordon.v1.Message.partner_check:type_name -> cordon.v1.PartnerCheck
+	39, // 33: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
+	40, // 34: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	41, // 35: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
+	42, // 36: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
+	43, // 37: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
+	44, // 38: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
+	45, // 39: cordon.v1.Message.renewal:type_name -> cordon.v1.Renewal
+	46, // 40: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
+	47, // 41: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
+	48, // 42: cordon.v1.Message.release:type_name -> cordon.v1.Release
+	22, // 43: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
+	23, // 44: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
+	49, // 45: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
+	50, // 46: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
+	10, // 47: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
+	51, // 48: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
+	40, // 49: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	15, // 50: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
+	47, // 51: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
+	51, // 52: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
+	52, // 53: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
+	40, // 54: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	53, // 55: cordon.v1.Probe.release_key:type_name -> cordon.v1.ReleaseKeyAnnouncement
+	40, // 56: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	24, // 57: cordon.v1.BundleReceipts.answers:type_name -> cordon.v1.Receipts
+	0,  // 58: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_message_proto_init() }
@@ -2891,6 +2968,7 @@ func file_cordon_v1_message_proto_init() {
 		(*Message_BlockInterval)(nil),
 		(*Message_RetentionStatus)(nil),
 		(*Message_VersionHold)(nil),
+		(*Message_PartnerCheck)(nil),
 		(*Message_Attestations)(nil),
 		(*Message_Checkpoint)(nil),
 		(*Message_AnchorRequest)(nil),
@@ -2912,7 +2990,7 @@ func file_cordon_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_message_proto_rawDesc), len(file_cordon_v1_message_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

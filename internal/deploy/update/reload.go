@@ -56,6 +56,8 @@ type reloadTracker struct {
 	earlierDownPeers []string
 	// movedPeers is the result of listMovedPeers.
 	movedPeers []string
+	// excusedShortage describes links that the last status lacked for another reason than the update, or is empty.
+	excusedShortage string
 }
 
 func newReloadTracker(before *host.Status, role ledger.Role) *reloadTracker {
@@ -110,11 +112,14 @@ func isExpiredOrderer(status *host.Status, role ledger.Role) bool {
 
 // observeStatus takes a status from after the reload, and describes what the node still waits for, or returns "".
 func (t *reloadTracker) observeStatus(status *host.Status) (wait string) {
+	t.excusedShortage = ""
 	for _, shortage := range status.Network.LinkShortages {
 		// The update is not at fault if the node would lack the links even with all peers that it can have affected.
 		affected := slices.DeleteFunc(slices.Clone(shortage.Disconnected), func(peer string) bool { return t.hasPeerFailed(status, peer) })
 		if t.needsLinks && len(affected) >= shortage.MissingCount {
 			wait = shortage.String()
+		} else {
+			t.excusedShortage = shortage.String()
 		}
 	}
 	for _, collection := range status.Collections {

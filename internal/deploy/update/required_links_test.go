@@ -1,12 +1,14 @@
 package update
 
 import (
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/ledger"
@@ -58,17 +60,35 @@ func TestReloadDoesNotWaitForUnmovedPeersThatNeverConnected(t *testing.T) {
 	}
 }
 
-func TestNodeOfEarlierProgramIsNotReportedAsWorking(t *testing.T) {
-	directory, id := t.TempDir(), transporttest.Maker.Filter(0, 0)
-	configPath, socketPath := filepath.Join(directory, "config.json"), filepath.Join(directory, "admin.sock")
+// serveStatus imitates the node id in directory, which answers with encodedStatus until the test ends.
+func serveStatus(t *testing.T, directory string, id ledger.NodeID, encodedStatus string) (configPath, socketPath string) {
+	configPath, socketPath = filepath.Join(directory, "config.json"), filepath.Join(directory, "admin.sock")
 	require.NoError(t, config.SaveNodeConfig(configPath, transporttest.NewConsortium(t).BuildNodeConfig(t, id)))
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		_, _ = io.WriteString(writer, `{"ready":true,"loaded_at":"2027-01-01T00:00:00Z"}`)
+		_, _ = io.WriteString(writer, encodedStatus)
 	}))
 	require.NoError(t, server.Listener.Close())
 	server.Listener = require.Value(unixsocket.Listen(socketPath))
 	server.Start()
-	defer server.Close()
+	t.Cleanup(server.Close)
+	return configPath, socketPath
+}
+
+func TestNodeThatStillLacksItsLinksIsNotReportedAsWorking(t *testing.T) {
+	directory, id := t.TempDir(), transporttest.Maker.Filter(0, 0)
+	network := transport.Statistics{LinkShortages: []transport.LinkShortage{{MissingCount: 1, Disconnected: []string{"a-s0-row1-filter0"}}}}
+	after := host.Status{LoadedAt: time.Unix(1, 0), Network: network}
+	configPath, socketPath := serveStatus(t, directory, id, string(require.Value(json.Marshal(after))))
+	pending := pendingReload{Node: id, Before: &host.Status{NewestFormat: ledger.Format4, Network: network}}
+	outcome, err := pending.awaitOutcome(t.Context(), configPath, socketPath, directory)
+	if !strings.Contains(string(outcome), "not ready without a connection to 1 of [a-s0-row1-filter0]") || err != nil {
+		t.Errorf("the outcome is %q and the error %v", outcome, err)
+	}
+}
+
+func TestNodeOfEarlierProgramIsNotReportedAsWorking(t *testing.T) {
+	directory, id := t.TempDir(), transporttest.Maker.Filter(0, 0)
+	configPath, socketPath := serveStatus(t, directory, id, `{"ready":true,"loaded_at":"2027-01-01T00:00:00Z"}`)
 	for newestFormat, expected := range map[ledger.Format]Outcome{ledger.Format3: OutcomeNeedsProgram, ledger.Format4: OutcomeLoaded} {
 		pending := pendingReload{Node: id, Before: &host.Status{NewestFormat: newestFormat}}
 		if outcome, err := pending.awaitOutcome(t.Context(), configPath, socketPath, directory); outcome != expected || err != nil {
