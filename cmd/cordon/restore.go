@@ -13,6 +13,7 @@ import (
 	"pinegate.example/cordon/internal/deploy/company"
 	"pinegate.example/cordon/internal/deploy/keybackup"
 	"pinegate.example/cordon/internal/deploy/restoreplan"
+	"pinegate.example/cordon/internal/wire"
 )
 
 const nodeKeysSuffix = ".keys"
@@ -27,8 +28,12 @@ func newCompanyRestoreCommand() *cobra.Command {
 		if options.Inventory, err = loadOptionalInventory(inventoryPath); err != nil {
 			return "", err
 		}
-		reportPaths, err := loadRestoreInputs(command.Flags().Args(), secretKeyPath, &options)
-		if err != nil {
+		var reportPaths []string
+		if options.LostConfigs, reportPaths, err = loadKeyBackups(command.Flags().Args(), secretKeyPath); err != nil {
+			return "", err
+		}
+		// An old copy of the directory may be unable to plan.
+		if err := directory.CheckLostConfigs(options.LostConfigs); err != nil {
 			return "", err
 		}
 		plans, err := directory.PlanRestore(reportPaths, skippedNames)
@@ -43,33 +48,37 @@ func newCompanyRestoreCommand() *cobra.Command {
 	command.Args = cobra.MinimumNArgs(1)
 	addRequiredFlag(command, &options.OutputDirectory, "output", "new `directory` for the updates")
 	command.Flags().StringVar(&inventoryPath, "inventory", "", "the company's inventory `file`, if a machine is new")
-	command.Flags().StringVar(&secretKeyPath, "secret-key", "", "the recovery key's secret `file`, which decrypts the keys of lost machines")
+	addSecretKeyFlag(command, &secretKeyPath)
 	command.Flags().StringVar(&options.AcceptedLoss, "accept-loss-after", "",
 		"give up the transactions after these comma-separated `IDs`, and assert that the lost machines stay disconnected")
 	command.Flags().StringArrayVar(&skippedNames, "skip-collection", nil, "leave the stores of the collection with this `name` as they are; repeatable")
 	return command
 }
 
-// loadRestoreInputs decrypts the files of keys among paths into options, and returns the paths of the reports.
-func loadRestoreInputs(paths []string, secretKeyPath string, options *company.RestoreOptions) (reportPaths []string, _ error) {
+func addSecretKeyFlag(command *cobra.Command, secretKeyPath *string) {
+	command.Flags().StringVar(secretKeyPath, "secret-key", "", "the recovery key's secret `file`, which decrypts the keys of lost machines")
+}
+
+// loadKeyBackups decrypts the key backups among paths, and returns the other paths too.
+func loadKeyBackups(paths []string, secretKeyPath string) (lostConfigs []*wire.NodeConfig, otherPaths []string, _ error) {
 	for _, path := range paths {
 		info, err := os.Stat(path)
 		switch {
 		case err != nil:
-			return nil, err
+			return nil, nil, err
 		case info.IsDir() || !strings.HasSuffix(path, nodeKeysSuffix):
-			reportPaths = append(reportPaths, path)
+			otherPaths = append(otherPaths, path)
 		case secretKeyPath == "":
-			return nil, errors.New("--secret-key is required to read " + path)
+			return nil, nil, errors.New("--secret-key is required to read " + path)
 		default:
 			nodeConfig, err := keybackup.LoadNodeKeys(path, secretKeyPath)
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
-			options.LostConfigs = append(options.LostConfigs, nodeConfig)
+			lostConfigs = append(lostConfigs, nodeConfig)
 		}
 	}
-	return reportPaths, nil
+	return lostConfigs, otherPaths, nil
 }
 
 func newReportCommand() *cobra.Command {

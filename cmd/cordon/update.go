@@ -36,14 +36,20 @@ func newUpdateCommand() *cobra.Command {
 }
 
 func newRecoverCommand() *cobra.Command {
-	var configPaths []string
+	var sourcePaths []string
+	var secretKeyPath string
 	const summary = "Bring a company directory from an old backup up to date, from its orderers' configurations"
 	command := newDirectoryCommand("recover", summary, func(directory *company.Directory) (string, error) {
-		revision, err := directory.RecoverState(configPaths)
+		lostConfigs, configPaths, err := loadKeyBackups(sourcePaths, secretKeyPath)
+		if err != nil {
+			return "", err
+		}
+		revision, err := directory.RecoverState(configPaths, lostConfigs...)
 		return fmt.Sprintf("Recovered revision %d. Next, send the partners a new manifest: cordon company manifest", revision), err
 	})
-	command.Flags().StringArrayVar(&configPaths, "from", nil,
-		"a current configuration `file`; repeat it for f+1 orderers of one cluster and, during a resharing, for its last row of filters")
+	command.Flags().StringArrayVar(&sourcePaths, "from", nil,
+		"a current configuration `file`, or a lost machine's NODE"+nodeKeysSuffix+"; repeat it for f+1 orderers of one cluster and, during a resharing, for its last row of filters")
+	addSecretKeyFlag(command, &secretKeyPath)
 	command.MarkFlagsOneRequired("from")
 	return command
 }

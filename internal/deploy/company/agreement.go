@@ -73,7 +73,7 @@ func (d *Directory) ReplaceCollections(spec provision.Spec) error {
 	if len(spec.Companies) < len(earlier.Companies) || !slices.Equal(spec.Companies[:len(earlier.Companies)], earlier.Companies) || !spec.IsEquivalent(d.state.Spec) {
 		return errors.New("after \"cordon company init\", the consortium file may only gain collections, and companies at the end of their list")
 	}
-	return d.closeAbandonedCollections()
+	return d.closeAbandonedCollections(d.listAbandonedNames())
 }
 
 // Propose writes this company's offers of the pending collections to exchangeDirectory, after

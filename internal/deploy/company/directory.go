@@ -86,7 +86,7 @@ type state struct {
 	ExecutorKeys map[uint32]executorKeys `json:"executor_keys,omitempty"`
 	// NodeStates is by node ID.
 	NodeStates map[uint32]confirmedState `json:"node_states,omitempty"`
-	// LaterRevisions has, by node ID, the signed revisions that this directory has not issued, until RecoverState or the next update.
+	// LaterRevisions has, by node ID, the signed revisions that this directory has not issued, until RecoverState or the node's state from a later update.
 	LaterRevisions map[uint32]uint64 `json:"later_revisions,omitempty"`
 	// ClientSuspension is that of the last restore that needed one.
 	ClientSuspension *wire.ClientSuspension `json:"client_suspension,omitempty"`

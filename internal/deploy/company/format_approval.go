@@ -48,7 +48,23 @@ func (d *Directory) ApproveFormat(options FormatOptions) (names []string, _ erro
 	if err := d.ApproveChanges(changes...); err != nil {
 		return nil, err
 	}
+	// Format 2 has no closure, so a collection may have been listed as abandoned, and have been used afterwards.
+	if err := d.closeAbandonedCollections(slices.DeleteFunc(d.listAbandonedNames(), d.mayHaveStarted)); err != nil {
+		return nil, err
+	}
 	return names, d.saveState()
+}
+
+// mayHaveStarted is false if some confirmed state is of a running orderer, and none shows the start of the named collection.
+func (d *Directory) mayHaveStarted(name string) bool {
+	id, hasRunningOrderer := d.company.Parameters.ComputeCollectionID(name), false
+	for _, state := range d.state.NodeStates {
+		if state.FindCollection(id).IsStarted {
+			return true
+		}
+		hasRunningOrderer = hasRunningOrderer || state.IsRunning && state.Node.Role() == ledger.RoleOrderer
+	}
+	return !hasRunningOrderer
 }
 
 // checkNoReplacement refuses a resharing in progress, whose new executor has no state yet. A later update abandons one.

@@ -11,6 +11,7 @@ import (
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/nodestate"
 	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/deploy/specfile"
 	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
@@ -169,4 +170,28 @@ func TestRecoveryKeepsFormatApprovalBesideSeatChange(t *testing.T) {
 	c.requireNoError(c.recoverFromNodes(allOrderers[:3]...))
 	c.updateNodes("recovered", allOrderers...)
 	c.requireFormats(firstOrderer, "all", ledger.Format2, ledger.CurrentFormat)
+}
+
+func TestApprovalClosesUnstartedCollectionThatFormat2HasAbandoned(t *testing.T) {
+	t.Parallel()
+	c := startFormat2Ceremony(t)
+	spec := require.Value(specfile.Parse("", []byte("companies: [a, b, c]\nabandoned: [all, a+b]\ncollections: ["+allCollections+"]")))
+	abandon := func(d *Directory) error { return errors.Join(d.ReplaceCollections(spec), c.propose(d)) }
+	c.runSteps("a", abandon)
+	directory := require.Value(ledger.NewDirectory(c.readConfig(firstOrderer).Directory, crypto.NewSuite()))
+	c.confirmRunningNodes(func(state *nodestate.State) {
+		state.Collections = []nodestate.Collection{{ID: directory.ComputeCollectionID("all"), IsStarted: true}}
+	}, c.listNodes()...)
+	c.runSteps("a", approveFormat)
+	c.requireNextSteps(`the abandoned collections ["all"] are open`, "cordon company update")
+	c.runSteps("a", func(d *Directory) error {
+		for name, expectedCount := range map[string]int{"all": 0, "a+b": 1} {
+			collection := require.Value(d.join()).Directory.FindCollection(directory.ComputeCollectionID(name))
+			if count := len(collection.ListMembershipChanges()); count != expectedCount {
+				t.Errorf("%s has %d closures, expected %d", name, count, expectedCount)
+			}
+		}
+		return nil
+	}, abandon)
+	c.requireNextSteps("cordon company update")
 }

@@ -13,7 +13,8 @@ import (
 	"pinegate.example/cordon/internal/transport"
 )
 
-// recordLaterRevisions saves the revisions in files that this directory has not issued, and returns the error of checkCurrent.
+// recordLaterRevisions saves the revisions in files that this directory has not issued, forgets those that their
+// nodes have left, and returns the error of checkCurrent.
 func (d *Directory) recordLaterRevisions(files []string) error {
 	member, err := d.join()
 	if err != nil {
@@ -23,21 +24,25 @@ func (d *Directory) recordLaterRevisions(files []string) error {
 	maps.Copy(later, d.state.LaterRevisions)
 	for _, path := range files {
 		state, err := nodestate.Load(path, member.Directory)
-		if (err == nil || errors.Is(err, transport.ErrLaterGeneration)) && state.Node.Cluster().Company == member.GetID() &&
-			(state.Revision > d.state.Revision+d.state.RevisionGap || d.isFromOtherCopy(state)) {
+		if err != nil && !errors.Is(err, transport.ErrLaterGeneration) || state.Node.Cluster().Company != member.GetID() {
+			continue
+		}
+		if d.lacksUpdate(state.Node, state.Revision, state.Certificate) {
 			later[uint32(state.Node)] = state.Revision
+		} else if state.Revision > later[uint32(state.Node)] {
+			delete(later, uint32(state.Node))
 		}
 	}
-	if len(later) == 0 {
+	if d.state.LaterRevisions = later; len(later) == 0 {
 		return nil
 	}
-	d.state.LaterRevisions = later
 	return cmp.Or(d.saveState(), d.checkCurrent())
 }
 
-// isFromOtherCopy reports whether state has this directory's revision, but from an update that another copy has written.
-func (d *Directory) isFromOtherCopy(state nodestate.State) bool {
-	return state.Revision == d.state.Revision && transport.HasOtherRevisionTag(state.Certificate, state.Node, 0, d.state.RevisionTags)
+// lacksUpdate reports whether the revision of node is above this directory's or, by its DER certificate, is the same but from another copy.
+func (d *Directory) lacksUpdate(node ledger.NodeID, revision uint64, certificate []byte) bool {
+	return revision > d.state.Revision+d.state.RevisionGap ||
+		revision == d.state.Revision && transport.HasOtherRevisionTag(certificate, node, 0, d.state.RevisionTags)
 }
 
 // maxSkippedClaimCount bounds the revisions that one update skips because of a node's state, which may be false.
@@ -64,6 +69,10 @@ func (d *Directory) checkCurrent() error {
 		}
 	}
 	return nil
+}
+
+func (d *Directory) listNodesAhead() []ledger.NodeID {
+	return slices.DeleteFunc(d.company.Parameters.ListCompanyNodes(d.company.GetID()), func(node ledger.NodeID) bool { return d.state.LaterRevisions[uint32(node)] == 0 })
 }
 
 // countTierNodes counts the nodes with the cluster and role of node whose entry in LaterRevisions satisfies isCounted.
@@ -144,8 +153,13 @@ func (d *Directory) listCollectionsWithUncopiedKey(nodes []ledger.NodeID) (names
 
 // describeLostUpdate returns the steps for the case that nodes cannot get the last update.
 func (d *Directory) describeLostUpdate(nodes []ledger.NodeID) string {
+	step := d.describeNextUpdate(nodes)
 	if names := d.listCollectionsWithUncopiedKey(nodes); len(names) > 0 {
-		return fmt.Sprintf("first repeat the key rotation of %q, and then %s", names, d.describeNextUpdate(nodes))
+		step = fmt.Sprintf("first repeat the key rotation of %q, and then %s", names, step)
 	}
-	return d.describeNextUpdate(nodes)
+	// A recovery takes no replacement of a node from only as many nodes as can be faulty.
+	if d.state.RecoveryTimeNs > 0 {
+		step += "; replace a node that still refuses the update as from an old copy after a recovery with its configuration"
+	}
+	return step
 }

@@ -152,12 +152,18 @@ func (d *Directory) CloseCollection(options MembershipOptions) (MembershipPlan, 
 	return plan, d.saveState()
 }
 
-// closeAbandonedCollections closes, without their other members, the collections that the consortium file lists as abandoned.
-// It skips those that cannot be closed, as before the company's approval of format 3.
-func (d *Directory) closeAbandonedCollections() error {
-	for _, name := range d.listAbandonedNames() {
-		plan, err := d.planMembershipChange(MembershipOptions{Collection: name, IsAlone: true}, true)
-		if err != nil || plan.change.IsEqual(provision.FindLastMembershipChange(plan.collection)) {
+// planAbandonedClosure closes the named collection without its other members. isNeeded is false if the company
+// has approved that, or cannot, as before its approval of format 3.
+func (d *Directory) planAbandonedClosure(name string) (plan MembershipPlan, isNeeded bool) {
+	plan, err := d.planMembershipChange(MembershipOptions{Collection: name, IsAlone: true}, true)
+	return plan, err == nil && !plan.isApproved()
+}
+
+// closeAbandonedCollections approves the needed closures of the collections with names.
+func (d *Directory) closeAbandonedCollections(names []string) error {
+	for _, name := range names {
+		plan, isNeeded := d.planAbandonedClosure(name)
+		if !isNeeded {
 			continue
 		}
 		if err := d.ApproveChanges(plan.change.EncodeChange(plan.collection.ID, nil)); err != nil {

@@ -54,7 +54,7 @@ func (d *Directory) storeStates(files []string) (nodeCount int, _ error) {
 		case state.Revision > d.state.Revision+d.state.RevisionGap:
 			return 0, fmt.Errorf("%s has a revision above this directory's, which is %d; if the directory is an old copy, "+
 				"restore the latest one or run \"cordon company recover\"", path, d.state.Revision)
-		case d.isFromOtherCopy(state):
+		case d.lacksUpdate(state.Node, state.Revision, state.Certificate):
 			return 0, fmt.Errorf("%s has revision %d from another copy of this directory; follow \"cordon company status\"", path, state.Revision)
 		case found && state.Revision < stored.Revision:
 			d.warnings = append(d.warnings, fmt.Sprintf("ignored %s, since its node has confirmed the later revision %d", path, stored.Revision))

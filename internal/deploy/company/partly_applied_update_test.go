@@ -2,7 +2,12 @@ package company
 
 import (
 	"math"
+	"slices"
 	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/ledger"
 )
 
 // loseUpdateAtOneNode restores the directory of company a from before an update that only node has applied.
@@ -19,7 +24,7 @@ func TestNextUpdateSkipsRevisionOfLostUpdateAtOneNode(t *testing.T) {
 		c := startBundledCeremony(t)
 		c.loseUpdateAtOneNode(node)
 		c.requireError(c.confirmStates("lost"), "revision above")
-		c.requireNextSteps(node + `; confirm the other nodes' states, and then run "cordon company update"`)
+		c.requireNextSteps("an update that this directory lacks is on " + node)
 		c.updateAndConfirm("next", c.listNodes()...)
 		c.requireNextSteps()
 	}
@@ -33,7 +38,7 @@ func TestStateOfLostUpdateConfirmsNoUpdateWithItsRevision(t *testing.T) {
 	c.updateAndConfirm("next", allOrderers[:3]...)
 	c.requireError(c.applyUpdate("next", allOrderers[3]), "already at revision 2")
 	c.requireError(c.confirmStates("lost"), "another copy")
-	c.requireNextSteps(allOrderers[3], allOrderers[3])
+	c.requireNextSteps("apply revision 2", "an update that this directory lacks is on "+allOrderers[3])
 	c.updateAndConfirm("last", c.listNodes()...)
 	c.requireNoError(c.confirmStates("lost"))
 	c.requireNextSteps()
@@ -49,4 +54,46 @@ func TestFaultyNodeCannotExhaustRevisions(t *testing.T) {
 	if revision := c.readConfig(firstOrderer).Revision; revision != maxSkippedClaimCount+1 {
 		t.Errorf("the update has revision %d, expected %d", revision, maxSkippedClaimCount+1)
 	}
+	c.requireNoError(c.applyUpdate("next", firstExecutor))
+	c.requireNoError(c.confirmStates("next"))
+	c.requireNextSteps("apply revision")
+}
+
+func TestNextStepsRecoverChangesOfLostUpdateAtOneExecutor(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	restore := c.backUpDirectory()
+	c.retainLog(time.Hour)
+	c.requireNoError(c.rotateKeys("a", "a"))
+	c.runSteps("a", (*Directory).RevokeOperators)
+	c.updateNodes("lost", firstExecutor)
+	restore()
+	const recoveryStep = "on each of " + firstExecutor
+	c.requireError(c.confirmStates("lost"), "revision above")
+	c.requireNextSteps(recoveryStep)
+
+	// An update in place of the recovery leaves that step open.
+	c.updateAndConfirm("skipping", allOrderers...)
+	c.requireError(c.applyUpdate("skipping", firstExecutor), "old copy")
+	c.requireNoError(c.confirmStates("lost"))
+	c.requireNextSteps("apply revision 2", recoveryStep)
+
+	c.requireNoError(c.recoverFromNodes(append(slices.Clone(allOrderers), firstExecutor)...))
+	c.updateAndConfirm("recovered", c.listNodes()...)
+	c.requireNextSteps()
+}
+
+func TestFaultyNodeCannotExhaustOperatorGenerations(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	faulty := c.readConfig(firstExecutor)
+	setCertificateGeneration(faulty.Directory.Companies[0], ledger.OperatorCertificateID, math.MaxUint32)
+	c.requireNoError(config.RewriteNodeConfig(c.getConfigPath(firstExecutor), faulty))
+	c.requireNoError(c.recoverFromNodes(allOrderers[0], allOrderers[1], firstExecutor))
+	c.runSteps("a", func(d *Directory) error {
+		if generation := d.getOperatorGeneration(); generation != maxAdoptedRevocationCount {
+			t.Errorf("the operator certificates have generation %d, expected %d", generation, maxAdoptedRevocationCount)
+		}
+		return nil
+	})
 }

@@ -24,8 +24,9 @@ const maxRecoveryCount = 16
 // RecoverState brings a directory that was restored from an old backup to the revision of the orderers with the
 // configurations at configPaths, and returns that. It takes their collections, approvals, public keys and peers' addresses.
 // If configPaths also has those of filters with a later revision, it takes that revision and its public keys instead.
-func (d *Directory) RecoverState(configPaths []string) (revision uint64, err error) {
-	files, err := d.readConfigFiles(configPaths)
+// lostConfigs are further configurations, from the key backups of lost machines.
+func (d *Directory) RecoverState(configPaths []string, lostConfigs ...*wire.NodeConfig) (revision uint64, err error) {
+	files, err := d.readConfigFiles(configPaths, lostConfigs)
 	if err != nil {
 		return 0, err
 	}
@@ -43,7 +44,7 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 	}
 	index := slices.IndexFunc(source.Directory.Companies, d.isOwnManifest)
 	if index < 0 {
-		return 0, fmt.Errorf("%s is not a configuration from this company directory", configPaths[0])
+		return 0, fmt.Errorf("%s is not a configuration from this company directory", files[0].path)
 	}
 	if source.Revision == d.state.Revision && d.state.RevisionGap > 0 {
 		return 0, fmt.Errorf("this directory is already recovered to revision %d, so update the nodes; "+
@@ -51,7 +52,7 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 	}
 	if source.Revision < d.state.Revision {
 		return 0, fmt.Errorf("the orderers are at revision %d, and this directory at %d; if it has written updates since it was "+
-			"restored, restore it again", source.Revision, d.state.Revision)
+			"restored, restore it again; otherwise update the orderers first", source.Revision, d.state.Revision)
 	}
 	var backupMessageSecret []byte
 	if d.knowsAllKeys(source.Directory) {
@@ -63,6 +64,7 @@ func (d *Directory) RecoverState(configPaths []string) (revision uint64, err err
 	if err := d.adoptCollections(directory, source.Directory, uint32(recoveryCount)*skippedKeyEpochCount); err != nil {
 		return 0, err
 	}
+	d.adoptOperatorRevocations(source.Directory.Companies[index], files)
 	d.adoptManifest(source.Directory.Companies[index])
 	d.setReleaseKeys(source.Directory.ReleaseKeys)
 	d.adoptCertificateLifetime(files, source.Revision)
@@ -149,10 +151,6 @@ func (d *Directory) knowsAllKeys(issued *wire.Directory) bool {
 
 // adoptManifest takes the company's public keys from manifest, and erases the nodes' keys.
 func (d *Directory) adoptManifest(manifest *wire.Company) {
-	// No update may have carried the directory's last revocation of operator certificates yet.
-	if generation := d.getOperatorGeneration(); generation > ledger.FindCertificateGeneration(manifest.CertificateGenerations, ledger.OperatorCertificateID) {
-		setCertificateGeneration(manifest, ledger.OperatorCertificateID, generation)
-	}
 	d.company.Manifest, d.state.Manifest.Company = manifest, manifest
 	for _, entry := range manifest.CertificateGenerations {
 		d.state.ReshareSerial = max(d.state.ReshareSerial, entry.Generation)

@@ -26,12 +26,34 @@ func (d *Directory) adoptRefusedKey(source *wire.NodeConfig, files []configFile)
 	}
 }
 
-// adoptRetentions gives source the longest log retention of each collection among itself and the files with a later revision.
+// maxAdoptedRevocationCount keeps a faulty node from exhausting the generations of the operator certificates.
+const maxAdoptedRevocationCount = 16
+
+// adoptOperatorRevocations gives manifest the last generation of the operator certificates among itself, files and the
+// directory, whose last revocation may be in no update yet.
+func (d *Directory) adoptOperatorRevocations(manifest *wire.Company, files []configFile) {
+	findGeneration := func(manifest *wire.Company) uint32 {
+		return ledger.FindCertificateGeneration(manifest.CertificateGenerations, ledger.OperatorCertificateID)
+	}
+	known := max(findGeneration(manifest), d.getOperatorGeneration())
+	generation := known
+	for _, file := range files {
+		generation = max(generation, min(findGeneration(d.copyOwnManifest(file.NodeConfig)), known+maxAdoptedRevocationCount))
+	}
+	if generation > known {
+		d.warnings = append(d.warnings, `an unfinished update has revoked the operator certificates; issue new ones with "cordon operator issue"`)
+	}
+	if generation > findGeneration(manifest) {
+		setCertificateGeneration(manifest, ledger.OperatorCertificateID, generation)
+	}
+}
+
+// adoptRetentions gives source the longest log retention of each collection among itself and the files with a later revision or a lost update.
 func (d *Directory) adoptRetentions(source *wire.NodeConfig, files []configFile) {
 	isChanged := false
 	for _, file := range files {
 		for _, later := range file.Directory.LogRetentions {
-			if file.Revision <= source.Revision {
+			if file.Revision <= source.Revision && d.state.LaterRevisions[file.Node] == 0 {
 				break
 			}
 			retentions := &source.Directory.LogRetentions

@@ -17,18 +17,26 @@ type configFile struct {
 	path string
 }
 
-func (d *Directory) readConfigFiles(paths []string) (files []configFile, _ error) {
+func (d *Directory) readConfigFiles(paths []string, lostConfigs []*wire.NodeConfig) (files []configFile, _ error) {
+	if err := d.checkConfigOrigins(lostConfigs); err != nil {
+		return nil, err
+	}
+	for _, nodeConfig := range lostConfigs {
+		files = append(files, configFile{nodeConfig, "the key backup of " + ledger.NodeID(nodeConfig.Node).FormatName(d.getName())})
+	}
 	for _, path := range paths {
 		// A recovery uses only values that are signed, or on which over f nodes agree.
 		nodeConfig, _, err := config.ReadUnverifiedNodeConfig(path)
 		if err != nil {
 			return nil, err
 		}
-		isOwnNode := ledger.NodeID(nodeConfig.Node).Cluster().Company == d.company.GetID()
-		if !isOwnNode || !slices.ContainsFunc(nodeConfig.Directory.GetCompanies(), d.isOwnManifest) {
-			return nil, fmt.Errorf("%s is not a configuration from this company directory", path)
-		}
 		files = append(files, configFile{nodeConfig, path})
+	}
+	for _, file := range files {
+		isOwnNode := ledger.NodeID(file.Node).Cluster().Company == d.company.GetID()
+		if !isOwnNode || !slices.ContainsFunc(file.Directory.GetCompanies(), d.isOwnManifest) {
+			return nil, fmt.Errorf("%s is not a configuration from this company directory", file.path)
+		}
 	}
 	return files, nil
 }

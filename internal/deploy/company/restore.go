@@ -131,12 +131,7 @@ func (d *Directory) WriteRestore(plans []*restoreplan.Plan, options RestoreOptio
 	if err != nil {
 		return err
 	}
-	for _, nodeConfig := range options.LostConfigs {
-		if err := checkConfigOrigin(member.Directory, nodeConfig); err != nil {
-			return err
-		}
-	}
-	if err := checkAcceptedLoss(plans, options.AcceptedLoss); err != nil {
+	if err := cmp.Or(d.CheckLostConfigs(options.LostConfigs), checkAcceptedLoss(plans, options.AcceptedLoss)); err != nil {
 		return err
 	}
 	restarts := make([]*wire.Block, len(plans))
@@ -224,6 +219,38 @@ func (d *Directory) retireAllCertificates() error {
 		setCertificateGeneration(manifest, node, d.state.ReshareSerial)
 	}
 	return d.signManifest()
+}
+
+// CheckLostConfigs requires that each of lostConfigs is authentic, and has no update that this directory lacks. Its node would refuse the restore.
+func (d *Directory) CheckLostConfigs(lostConfigs []*wire.NodeConfig) error {
+	if err := d.checkConfigOrigins(lostConfigs); err != nil {
+		return err
+	}
+	later := map[uint32]uint64{}
+	for _, nodeConfig := range lostConfigs {
+		if d.lacksUpdate(ledger.NodeID(nodeConfig.Node), nodeConfig.Revision, nodeConfig.Tls.GetCertificate()) {
+			later[nodeConfig.Node] = max(later[nodeConfig.Node], nodeConfig.Revision)
+		}
+	}
+	if len(later) == 0 {
+		return nil
+	}
+	d.state.LaterRevisions = later
+	return fmt.Errorf("the key backups of %s have an update that this directory lacks, so it is an old copy unless those nodes were faulty; "+
+		"restore the latest one, or %s. For a lost machine, pass its key backup and --secret-key instead", d.formatNodeNames(d.listNodesAhead()), d.describeRecovery())
+}
+
+func (d *Directory) checkConfigOrigins(lostConfigs []*wire.NodeConfig) error {
+	if len(lostConfigs) == 0 {
+		return nil
+	}
+	member, err := d.join()
+	for _, nodeConfig := range lostConfigs {
+		if err == nil {
+			err = checkConfigOrigin(member.Directory, nodeConfig)
+		}
+	}
+	return err
 }
 
 // checkConfigOrigin requires that nodeConfig has its node's TLS key, of any generation and age, since anyone can encrypt to the recovery key.

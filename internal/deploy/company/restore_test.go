@@ -169,6 +169,37 @@ func TestRestoreAcceptsAnExpiredCertificateInAKeyBackup(t *testing.T) {
 	c.restoreOrderer("restore", lost)
 }
 
+func TestRestoreNeedsRecoveryFromLaterKeyBackups(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	restore := c.backUpDirectory()
+	c.runSteps("a", (*Directory).RevokeOperators)
+	c.updateNodes("lost", allOrderers[:2]...)
+	lostConfigs := []*wire.NodeConfig{c.readConfig(allOrderers[0]), c.readConfig(allOrderers[1])}
+	restore()
+	writeRestore := func(d *Directory) error {
+		return d.WriteRestore(require.Value(c.planRestore(d, restoreInput{})), RestoreOptions{
+			UpdateOptions: UpdateOptions{OutputDirectory: filepath.Join(c.root, "restore")}, AcceptedLoss: "a:0", LostConfigs: lostConfigs,
+		})
+	}
+	c.requireError(c.runStep("a", writeRestore), "cordon company recover")
+	c.updateNodes("same-revision")
+	c.requireError(c.runStep("a", writeRestore), "cordon company recover")
+
+	recoverState := func(sources ...*wire.NodeConfig) error {
+		return c.runStep("a", func(d *Directory) error {
+			_, err := d.RecoverState(nil, sources...)
+			return err
+		})
+	}
+	forged := c.readConfig(allOrderers[1])
+	forged.Tls = lostConfigs[0].Tls
+	c.requireError(recoverState(lostConfigs[0], forged), "keys of "+allOrderers[1])
+	c.requireNoError(recoverState(c.readConfig(allOrderers[0]), c.readConfig(allOrderers[1])))
+	c.runSteps("a", writeRestore)
+	c.requireNoError(c.applyUpdate("restore", firstOrderer))
+}
+
 func TestRestoreOfClosedSourceNeedsAnAcceptedLoss(t *testing.T) {
 	for _, test := range []struct {
 		format                  ledger.Format

@@ -146,13 +146,20 @@ func (d *Directory) ListNextSteps() (steps []string, _ error) {
 	if slices.ContainsFunc(nodes, d.hasKey) {
 		return append(steps, `write the remaining nodes' bundles with "cordon company bundle"`), nil
 	}
-	ahead := slices.DeleteFunc(slices.Clone(nodes), func(node ledger.NodeID) bool { return d.state.LaterRevisions[uint32(node)] == 0 })
-	addStep(len(ahead) > 0, `an update that this directory lacks is on %s; confirm the other nodes' states, and then run "cordon company update"`,
-		d.formatNodeNames(ahead))
-	behind := d.listUnconfirmedNodes(nodes, d.state.Revision)
+	ahead := d.listNodesAhead()
+	behind := slices.DeleteFunc(d.listUnconfirmedNodes(nodes, d.state.Revision), func(node ledger.NodeID) bool { return slices.Contains(ahead, node) })
 	addStep(len(behind) > 0 && d.state.Revision > 0 && d.state.ShareSwitch == nil && d.state.RevisionGap == 0,
 		`apply revision %d, and pass the states to "cordon company confirm": %s; if an update is lost, %s`,
 		d.state.Revision, d.formatNodeNames(behind), d.describeLostUpdate(behind))
+	// Such a node refuses every update that lacks a change of the lost one. RecoverState needs the orderers at this directory's revision.
+	addStep(len(ahead) > 0, "an update that this directory lacks is on %s, which is faulty unless the directory is from a backup; "+
+		"if it is, confirm the other nodes' states, and then %s", d.formatNodeNames(ahead), d.describeRecovery())
+	unclosed := slices.DeleteFunc(d.listAbandonedNames(), func(name string) bool {
+		_, isNeeded := d.planAbandonedClosure(name)
+		return !isNeeded
+	})
+	addStep(len(unclosed) > 0, `the abandoned collections %q are open, which can stop erasures; to close those that the consortium file lists, `+
+		`pass it to "cordon collection propose --config"`, unclosed)
 	joining := slices.Sorted(maps.Keys(d.state.JoinKeys))
 	addStep(len(joining) > 0, `once the members of %q have sent their invitations and exports, run "cordon collection join --exports"`, joining)
 	addStep(d.hasSuspendedClients(), `repeat the revocations and purges that the restore may have lost, and then run "cordon company resume-clients"`)

@@ -146,7 +146,11 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 }
 
 func (d *Directory) advanceRevision() {
-	d.state.Revision, d.state.RevisionGap, d.state.LaterRevisions = d.computeNextRevision(), 0, nil
+	d.state.Revision, d.state.RevisionGap = d.computeNextRevision(), 0
+	// A state with the new revision clears an entry, even a false one.
+	for node, revision := range d.state.LaterRevisions {
+		d.state.LaterRevisions[node] = min(revision, d.state.Revision-1)
+	}
 	d.company.TLSAuthority.Revision, d.company.TLSAuthority.RevisionTag = d.state.Revision, nil
 	d.recordIssuedRetentions(d.state.Revision)
 }

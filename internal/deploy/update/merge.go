@@ -78,7 +78,8 @@ func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate, approvals []
 }
 
 func newRevisionError(changes, current *wire.NodeConfig) error {
-	return fmt.Errorf("it has revision %d, and the node is already at revision %d", changes.Revision, current.Revision)
+	return fmt.Errorf("it has revision %d, and the node is already at revision %d; if the company directory is from a backup, "+
+		"confirm every node's state, and follow \"cordon company status\"", changes.Revision, current.Revision)
 }
 
 // isMerged reports whether current is the result of the update with changes.
