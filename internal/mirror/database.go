@@ -45,11 +45,17 @@ EXCEPTION WHEN feature_not_supported THEN
 	RAISE 'the statistics of %[1]s hold values that no purge would erase (%%); drop the views of its values, start the mirror, and create them again', SQLERRM;
 END $$;`
 
+// selectSchema limits the transaction to the schema of the mirror's existing tables, or else to the one for new tables. New tables
+// in an earlier schema of search_path would hide the existing ones from every purge. Those that the role cannot write are another mirror's.
+const selectSchema = `
+SELECT set_config('search_path', coalesce((SELECT relnamespace::regnamespace::text FROM pg_class
+	WHERE oid = to_regclass('cordon_progress') AND has_table_privilege(oid, 'INSERT')), quote_ident(current_schema())), true);`
+
 // listPostgreSQLDefinitions returns the statements of each SQL transaction. A restated type locks out the table's readers, so
 // each table has its own transaction: one that held two such locks could deadlock with a reader of both.
 func listPostgreSQLDefinitions() []string {
 	// This lock, which lasts for one transaction, lets two mirrors start at once.
-	const lock = "SELECT pg_advisory_xact_lock(hashtext('cordon_progress'));"
+	const lock = "SELECT pg_advisory_xact_lock(hashtext('cordon_progress'));" + selectSchema
 	records, history := fmt.Sprintf(withoutValueStatistics, "cordon_records"), fmt.Sprintf(withoutValueStatistics, "cordon_history")
 	// Keys sort as in the ledger.
 	return []string{lock + records, lock + history, lock + strings.ReplaceAll(schema, "TEXT NOT NULL", `TEXT COLLATE "C" NOT NULL`) + ";" + records + history}

@@ -80,6 +80,25 @@ func TestMirrorInUnusualEnvironments(t *testing.T) {
 		mirror.WaitForSuccess()
 		requireNoSamples()
 	})
+	t.Run("role gets a schema", func(t *testing.T) {
+		location, database := startDatabase(t, "pgx")
+		requireTableCount := func(schema string, expectedCount int) {
+			t.Helper()
+			var tableCount int
+			require.NoError(t, database.QueryRow("SELECT count(*) FROM pg_tables WHERE schemaname = $1", schema).Scan(&tableCount))
+			if tableCount != expectedCount {
+				t.Errorf("the schema %s has %d tables, expected %d", schema, tableCount, expectedCount)
+			}
+		}
+		s.startMirror(t, location, "--until", position).WaitForSuccess()
+		// These are the tables of v0.3.0. The role's schema precedes public in the default search_path.
+		require.Value(database.Exec("DROP TABLE cordon_event_keys; CREATE SCHEMA mirror; CREATE ROLE other LOGIN; CREATE SCHEMA AUTHORIZATION other"))
+		s.startMirror(t, strings.Replace(location, "mirror@", "other@", 1), "--until", position).WaitForSuccess()
+		requireTableCount("other", 6)
+		s.startMirror(t, location, "--until", position).WaitForSuccess()
+		requireTableCount("mirror", 0)
+		requireTableCount("public", 6)
+	})
 	t.Run("reset in progress", func(t *testing.T) {
 		location, database := startDatabase(t, "sqlite")
 		s.startMirror(t, location, "--until", position).WaitForSuccess()
