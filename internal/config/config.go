@@ -98,6 +98,9 @@ func RewriteNodeConfig(path string, config *wire.NodeConfig) error {
 // UpdateName is the file in a node's update directory that holds its wire.NodeUpdate.
 const UpdateName = "update.json"
 
+// UpdateKeyBackupMarkerName is an empty file in the update of a restore, if the node's configuration comes from a key backup.
+const UpdateKeyBackupMarkerName = "from-key-backup"
+
 // UpdateGenesisPrefix starts the name of every result of GetUpdateGenesisPath.
 const UpdateGenesisPrefix = "genesis-"
 

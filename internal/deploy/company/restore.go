@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -284,7 +285,10 @@ func (d *Directory) writeLostConfig(path string, node ledger.NodeID, plans []*re
 	latest.Directory.Restarts = slices.DeleteFunc(latest.Directory.Restarts, func(restart *wire.Restart) bool {
 		return slices.ContainsFunc(plans, func(plan *restoreplan.Plan) bool { return plan.Supersedes(restart) })
 	})
-	if err := config.SaveNodeConfig(filepath.Join(path, provision.ConfigName), latest); err != nil || options.Inventory == nil {
+	if err := config.SaveNodeConfig(filepath.Join(path, provision.ConfigName), latest); err != nil {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(path, config.UpdateKeyBackupMarkerName), nil, 0o600); err != nil || options.Inventory == nil {
 		return err
 	}
 	plan, planErr := d.buildPublishedPlan(options.Inventory)

@@ -200,6 +200,32 @@ func TestRestoreNeedsRecoveryFromLaterKeyBackups(t *testing.T) {
 	c.requireNoError(c.applyUpdate("restore", firstOrderer))
 }
 
+func TestNodeWithEarlierKeyBackupRecoversInLaterCollection(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	lostNodes := []string{firstOrderer, allOrderers[1], firstExecutor}
+	c.runSteps("ac", c.proposePair, c.sign, c.accept)
+	c.updateNodes("skipped")
+	c.runSteps("a", func(d *Directory) error {
+		options := RestoreOptions{UpdateOptions: UpdateOptions{OutputDirectory: filepath.Join(c.root, "restore")}, AcceptedLoss: "a:0"}
+		for _, node := range lostNodes {
+			options.LostConfigs = append(options.LostConfigs, c.readConfig(node))
+		}
+		return d.WriteRestore(require.Value(c.planRestore(d, restoreInput{})), options)
+	})
+	for _, node := range lostNodes {
+		incomingCount, apply := c.countIncoming(node, ""), c.applyUpdate
+		if node == allOrderers[1] {
+			apply = c.applyAfterLoss
+		}
+		if c.requireNoError(apply("restore", node)); c.countIncoming(node, "") != incomingCount {
+			t.Errorf("%s assumes that it has never run the collection", node)
+		}
+	}
+	// A survivor has never voted in the collection, and need not recover.
+	c.requireError(c.applyUpdate("restore", allOrderers[2]), "pass --after-loss")
+}
+
 func TestRestoreOfClosedSourceNeedsAnAcceptedLoss(t *testing.T) {
 	for _, test := range []struct {
 		format                  ledger.Format

@@ -95,7 +95,7 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 			err = checkStoredSecrets(merged, approvals)
 		}
 		if err == nil {
-			newCollections, err = listNewCollections(stored, update, paths.DataDirectory, isAfterLoss)
+			newCollections, err = listNewCollections(stored, update, paths.DataDirectory, updateDirectory, isAfterLoss)
 		}
 		if err == nil {
 			err = installRestorePlan(update, paths.DataDirectory)

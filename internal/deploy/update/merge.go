@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -15,6 +16,7 @@ import (
 	"pinegate.example/cordon/internal/deploy/reshare"
 	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -163,8 +165,9 @@ func checkSecrets(merged *wire.NodeConfig, directory *ledger.Directory) error {
 // listNewCollections checks the update's assertion that the node has never run, or voted in, its new collections, and
 // returns those. An orderer must not skip the update with that assertion either. It would have to recover in the
 // collection, and that never ends if over f of its cluster do. An executor would lack the imported records. A node without
-// data recovers anyway. If isAfterLoss, the operator makes the assertion for the collections of the skipped updates.
-func listNewCollections(current *wire.NodeConfig, update *wire.NodeUpdate, dataDirectory string, isAfterLoss bool) ([]uint64, error) {
+// data recovers anyway, and so must one with a configuration from a key backup, whose lost machine may have voted in them.
+// For any other, isAfterLoss means that the operator makes the assertion for the collections of the skipped updates.
+func listNewCollections(current *wire.NodeConfig, update *wire.NodeUpdate, dataDirectory, updateDirectory string, isAfterLoss bool) ([]uint64, error) {
 	earlier, earlierErr := ledger.NewDirectory(current.Directory, crypto.NewSuite())
 	later, err := ledger.NewDirectory(update.Config.Directory, crypto.NewSuite())
 	if err := errors.Join(earlierErr, err); err != nil {
@@ -179,7 +182,8 @@ func listNewCollections(current *wire.NodeConfig, update *wire.NodeUpdate, dataD
 			return nil, fmt.Errorf("it has no descriptor of its new collection with ID %d", id)
 		}
 	}
-	if entries, _ := os.ReadDir(dataDirectory); len(entries) == 0 || ledger.NodeID(current.Node).Role() == ledger.RoleFilter {
+	isFromKeyBackup := !durable.IsAbsent(filepath.Join(updateDirectory, config.UpdateKeyBackupMarkerName))
+	if entries, _ := os.ReadDir(dataDirectory); len(entries) == 0 || isFromKeyBackup || ledger.NodeID(current.Node).Role() == ledger.RoleFilter {
 		return ids, nil
 	}
 	for _, collection := range later.Collections {
