@@ -230,3 +230,16 @@ func TestSharedTokenIsRefusedAndDelaysNoWithdrawal(t *testing.T) {
 		}
 	}
 }
+
+// If the token stayed valid, the user who is handed that file would have all of the profile's rights.
+func TestGatewayTokenIsRefusedWhileItsFileIsAUsers(t *testing.T) {
+	f := newReloadFixture(t)
+	authorization := f.readAuthorization("gateway")
+	for _, tokenName := range []string{"gateway", "other"} {
+		f.writeFile("users.yaml", "users: {gateway: {roles: [], token_file: "+tokenName+".token}}")
+		err := f.reloaders[0].reload()
+		if _, denial := f.authenticateToken(t.Context(), authorization); (denial != nil) != (tokenName == "gateway") || (err != nil) != (denial != nil) {
+			t.Errorf("with %s.token, the reload has the error %v, and the gateway's token the problem %v", tokenName, err, denial)
+		}
+	}
+}
