@@ -21,8 +21,8 @@ const (
 	siblingPollPeriod = 500 * time.Millisecond
 	// An installation waits for the retention divided by installDelayDivisor, so that a restore can still go back that far.
 	installDelayDivisor = 8
-	// It also waits that long after the dependents have passed the base, up to maxPassedDelay, since each start repeats that wait.
-	maxPassedDelay = time.Hour
+	// minPassedDelay covers dependents that have passed just before the base's certification.
+	minPassedDelay = 10 * time.Second
 )
 
 // pruner is a pipeline's progress toward installing one base.
@@ -36,9 +36,8 @@ type pruner struct {
 	// pollTimer runs after a request to the siblings, and pauseTimer between two steps of the installer.
 	pollTimer, pauseTimer node.Timer
 	hasJob                bool
-	// delayTimer runs for passedDelay once the dependents have passed the base at delayedHeight. It outlasts a state transfer.
+	// delayTimer runs once the dependents have passed the base at delayedHeight. It outlasts a state transfer.
 	delayTimer    node.Timer
-	passedDelay   time.Duration
 	delayedHeight uint64
 	pruningRound
 }
@@ -58,6 +57,9 @@ type pruningRound struct {
 	isDeferred bool
 	// isReadByRemoved is the last result of canRemovedMembersRead.
 	isReadByRemoved bool
+	// lateSince is the start of the round, plus the time in which a dependent lacked only a tag. tagWaitStart is zero unless one does.
+	lateSince, tagWaitStart time.Time
+	retentionSeconds        uint64
 
 	installer      *records.BaseInstaller
 	failedRevision uint64
@@ -83,7 +85,7 @@ func (p *pipeline) advancePruning() {
 		if s.target == nil && p.lacksNeededHistory() {
 			certified = p.worker.getBase()
 		}
-		s.pruningRound = pruningRound{target: certified, certifiedHeight: p.progress.scheduleHeight}
+		s.pruningRound = pruningRound{target: certified, certifiedHeight: p.progress.scheduleHeight, lateSince: p.env.Now()}
 	}
 	for s.readerIndex < len(s.readers) {
 		reader := s.readers[s.readerIndex]
@@ -109,7 +111,8 @@ func (p *pipeline) advancePruning() {
 }
 
 // awaitsPassedDelay reports whether the dependents have passed the target so recently that a backup of another store may
-// still precede that, and starts the wait if needed.
+// still precede that, and starts the wait if needed. Beyond minPassedDelay, it is no longer than this process has waited for the dependents,
+// so a restart does not repeat it. A restore does not rely on a tag, so the wait for one does not count.
 func (p *pipeline) awaitsPassedDelay() bool {
 	s := &p.pruner
 	if len(s.readers) == 1 || s.target.Height == p.worker.getBase().GetHeight() {
@@ -117,9 +120,20 @@ func (p *pipeline) awaitsPassedDelay() bool {
 	}
 	if s.delayedHeight != s.target.Height {
 		s.delayedHeight = s.target.Height
-		s.delayTimer.Reset(s.passedDelay)
+		lateSeconds := uint64(max(p.env.Now().Sub(s.lateSince), minPassedDelay) / time.Second)
+		s.delayTimer.Reset(time.Duration(min(lateSeconds, s.retentionSeconds/installDelayDivisor)) * time.Second)
 	}
 	return s.delayTimer.IsRunning()
+}
+
+// recordTagWait takes the result of each check of a reader.
+func (r *pruningRound) recordTagWait(now time.Time, lacksOnlyTag bool) {
+	if !r.tagWaitStart.IsZero() {
+		r.lateSince, r.tagWaitStart = r.lateSince.Add(now.Sub(r.tagWaitStart)), time.Time{}
+	}
+	if lacksOnlyTag {
+		r.tagWaitStart = now
+	}
 }
 
 // isUnstartable reports whether the collection has no block and can never get one. It then reads nothing, and has no checkpoint to wait for.
@@ -143,7 +157,7 @@ func (p *pipeline) checkReader(reader *pipeline) bool {
 		target, lastHeight, hasPassed, isDeferred, isReadByRemoved := s.target, p.progress.height, false, false, false
 		precedingHeight := min(p.tagHistory.findPrecedingHeight(reader.worker.collection.ID, height), lastHeight)
 		sighting, passedHeight := p.tagHistory.findFirstSighting(reader.worker.collection.ID, target.Base.Height), height
-		var retentionSeconds uint64
+		retentionSeconds, lacksOnlyTag := uint64(0), false
 		s.hasJob, s.checkedHeight = true, height
 		p.runRepeatableJob(func() error {
 			header, err := reader.worker.loadHeaderWithVector(height)
@@ -160,6 +174,7 @@ func (p *pipeline) checkReader(reader *pipeline) bool {
 			isReadByRemoved = err == nil && reader != p && p.worker.canRemovedMembersRead(header, last.ParsedHeader)
 			if err == nil && !isDeferred {
 				hasPassed, err = p.worker.hasPassedBase(header, last.ParsedHeader, precedingHeight, target)
+				lacksOnlyTag = !hasPassed && reader != p && p.worker.mayHavePassedBase(header, last.ParsedHeader, target)
 			}
 			if hasPassed && sighting.readerHeight < height && p.worker.hasPassedAtSighting(reader.worker, last.ParsedHeader, sighting) {
 				passedHeight = sighting.readerHeight
@@ -167,8 +182,8 @@ func (p *pipeline) checkReader(reader *pipeline) bool {
 			return err
 		}, func(uint64) {
 			s.hasJob, s.hasPassed, s.isDeferred, s.isReadByRemoved = false, hasPassed, isDeferred, isReadByRemoved
-			s.passedHeight = passedHeight
-			s.passedDelay = time.Duration(min(retentionSeconds/installDelayDivisor, uint64(maxPassedDelay/time.Second))) * time.Second
+			s.passedHeight, s.retentionSeconds = passedHeight, retentionSeconds
+			s.recordTagWait(p.env.Now(), lacksOnlyTag)
 			p.advance()
 		})
 	}

@@ -141,3 +141,17 @@ func TestRebuiltExecutorRefusesBackupOfUnreleasedBaseAfterStepBack(t *testing.T)
 	_, err := rebuildBesideUnreadableDependency(t, -100*24*time.Hour)
 	require.ErrorIs(t, err, records.ErrIncomplete)
 }
+
+// The executor restarts twice per eighth of the retention.
+func TestFrequentRestartsPreventNoErasure(t *testing.T) {
+	s := startSingleNodeTiers(t, ledger.CurrentFormat, "a+b", "a")
+	shared, n := s.FindCollection("a+b"), s.GetNode(firstCluster.Executor(0))
+	s.retainVersions(8*time.Minute, 1, 2)
+	s.requireApplied(s.submitCopy(1, s.FindCollection("a"), shared))
+	for restartCount := 0; s.getStatus(n.ID, shared).ErasedPosition == 0; restartCount++ {
+		s.requireTrue(restartCount < 40, "%s has erased nothing after %d restarts", n.ID, restartCount)
+		n.Crash(sim.KillProcess)
+		n.Restart()
+		s.runFor(30 * time.Second)
+	}
+}

@@ -8,10 +8,14 @@
 Another shard's backup from just before, or an orderer that had yet to store the checkpoint, then lacked the block from which a restore had to resume.
 A dependent that cannot read needs over 60 s to pass, and a stalled one any time.
 
-**Fix.** The executor checks the dependents first, and then waits for an eighth of the retention, up to an hour. The wait after the scheduling runs meanwhile.
+**Fix.** The executor checks the dependents first. It then waits for as long as it has waited for them or 10 s, up to an eighth of the retention. The wait after the scheduling runs meanwhile.
+The time in which a dependent lacks only a tag does not count, since a restore then [uses the timestamps](backup-of-rebuilt-executor-cannot-restore.md).
 
-**Limit.** Each start repeats that wait, so without the bound of an hour, regular updates could prevent every erasure. If a dependent passes a base late, only backups within an hour of each other are certain to restore together.
+**Failed attempt.** The first version always waited for an eighth or an hour. Each start repeated that wait, so an executor that restarted more often erased nothing.
+After a restart the dependents have already passed, so the second wait is now only those 10 s.
 
-**Cost.** A late dependent delays the erasure by up to an hour more. An executor that restarts more often than that installs no base of a collection with dependents.
+**Limit.** The two waits leave about a sixteenth of the retention after a dependent that passes within the first eighth. A restart during the second wait ends it.
 
-**Test.** `TestBackupsWithinAnEighthOfTheRetentionRestoreBesideClosedDependency`.
+**Cost.** A late dependent delays the erasure by up to an eighth of the retention more.
+
+**Tests.** `TestBackupsWithinAnEighthOfTheRetentionRestoreBesideClosedDependency` and `TestFrequentRestartsPreventNoErasure`.
