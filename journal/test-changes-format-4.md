@@ -231,3 +231,8 @@ Format 4 now returns a receipt without erasable data after the retention has pas
 | `TestVersionsThatRemovedMembersCanReadAreKept` | In format 4 a split would end the read that it requires. The test now drops the offers of the split, and has the same workload and checks |
 | `TestKnownBugRemovedMembersInDependentBlockErasure` | Runs in format 3. `TestRemovedMembersInDependentDelayNoErasure` requires the erasure in format 4, also after the closure |
 | `TestBackloggedCollectionsShareTheExecutors` | It required that a slowdown show the number of other backlogged collections, which was the leak. It now requires a bounded lag of eight such collections, and `TestSlowdownDependsOnlyOnItsOwnBacklog` has its former input |
+
+## The step after a lost update at one node
+
+`TestNextUpdateSkipsRevisionOfLostUpdateAtOneNode` and `TestStateOfLostUpdateConfirmsNoUpdateWithItsRevision` expected `company status` to ask for an update, which a node with a lost change refuses.
+They now expect the step that names that node and its recovery. Their other checks are unchanged.

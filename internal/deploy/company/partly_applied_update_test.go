@@ -97,3 +97,18 @@ func TestFaultyNodeCannotExhaustOperatorGenerations(t *testing.T) {
 		return nil
 	})
 }
+
+func TestUpdateThatSkipsLostRevisionCannotRevertLifetime(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	restore := c.backUpDirectory()
+	c.writeUpdatesWith("lost", UpdateOptions{CertificateLifetime: 2400 * time.Hour})
+	c.requireNoError(c.applyUpdate("lost", firstOrderer))
+	restore()
+	c.requireError(c.confirmStates("lost"), "revision above")
+	c.updateNodes("skipping")
+	c.requireError(c.applyUpdate("skipping", firstOrderer), "it changes the certificate lifetime")
+	restore()
+	c.requireNoError(c.recoverFromNodes(allOrderers...))
+	c.updateNodes("recovered", firstOrderer)
+}

@@ -47,7 +47,7 @@ func (d *Directory) ReplaceExecutors(options BundleOptions) error {
 	if err != nil {
 		return err
 	}
-	d.state.ReshareSerial++
+	d.advanceReshareSerial()
 	if err := d.issueReshareCertificates(configs); err != nil {
 		return err
 	}
@@ -74,6 +74,11 @@ func (d *Directory) ReplaceExecutors(options BundleOptions) error {
 		}
 		return config.SaveReshareTranscript(filepath.Join(stagingDirectory, TranscriptName), transcript)
 	})
+}
+
+// advanceReshareSerial uses the time, which also exceeds the serials that a lost copy of the directory has issued.
+func (d *Directory) advanceReshareSerial() {
+	d.state.ReshareSerial = max(d.state.ReshareSerial+1, uint32(d.env.Now.Unix()))
 }
 
 func (d *Directory) buildReplacements(member *provision.Member, plan *wiring.Plan, options BundleOptions) (configs []*wire.NodeConfig, _ error) {

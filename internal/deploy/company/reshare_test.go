@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/deploy/update"
@@ -59,5 +60,21 @@ func TestExecutorsAreReplacedInTurn(t *testing.T) {
 				t.Errorf("executor %d keeps the resharing's state, or lacks its secrets or wiring", executor)
 			}
 		}
+	}
+}
+
+func TestRestoredDirectoryRepeatsLostResharing(t *testing.T) {
+	t.Parallel()
+	c, now := startBundledCeremony(t), time.Now()
+	restore := c.backUpDirectory()
+	for index := range 2 {
+		output := filepath.Join(c.root, fmt.Sprint("replacement", index))
+		c.runSteps("a", func(d *Directory) error {
+			d.env.Now = now.Add(time.Duration(index) * time.Second)
+			return d.ReplaceExecutors(BundleOptions{Inventory: &wiring.Inventory{}, NodeNames: []string{allExecutors[1]}, OutputDirectory: output})
+		})
+		_, err := update.AdvanceReshare(c.Context(), c.getConfigPath(firstExecutor), filepath.Join(output, TranscriptName))
+		c.requireNoError(err)
+		restore()
 	}
 }

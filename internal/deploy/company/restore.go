@@ -209,10 +209,9 @@ func buildRestartChange(member *provision.Member, plan *restoreplan.Plan) (*wire
 	return &wire.Change{Collection: uint64(plan.Collection.ID), Seat: seat}, nil
 }
 
-// retireAllCertificates uses the time as the generation, which also exceeds those that a lost copy of the directory has issued.
 func (d *Directory) retireAllCertificates() error {
 	manifest := d.company.Manifest
-	d.state.ReshareSerial = max(d.state.ReshareSerial+1, uint32(d.env.Now.Unix()))
+	d.advanceReshareSerial()
 	for _, entry := range manifest.CertificateGenerations {
 		d.state.ReshareSerial = max(d.state.ReshareSerial, entry.Generation+1)
 	}

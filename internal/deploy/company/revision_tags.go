@@ -20,6 +20,12 @@ func (d *Directory) addRevisionTag() error {
 		return fmt.Errorf("generate the tag of revision %d: %w", d.state.Revision, err)
 	}
 	maps.Copy(tags, d.state.RevisionTags)
+	// The certificates of a skipped revision then count as another copy's.
+	for _, skipped := range d.state.LaterRevisions {
+		if tags[skipped] == nil {
+			tags[skipped] = tag
+		}
+	}
 	maps.DeleteFunc(tags, func(revision uint64, _ []byte) bool { return revision+maxRevisionTagCount <= d.state.Revision })
 	tags[d.state.Revision], d.state.RevisionTags, d.company.TLSAuthority.RevisionTag = tag, tags, tag
 	return nil

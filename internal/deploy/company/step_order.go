@@ -169,7 +169,7 @@ func (d *Directory) ListNextSteps() (steps []string, _ error) {
 	addStep(d.state.ShareSwitch != nil, "start the new executor, and wait until it is ready")
 	addStep(d.state.RevisionGap > 0, `exchange manifests with the partners, and pass --inventory and --exchange to the next update`)
 	addStep(hasChange || d.state.ShareSwitch != nil, "the directory has a change that no update has: %s", d.describeNextUpdate(nodes))
-	addStep(len(steps) == 0 && len(unstarted) > 0, "once the other members have started %q, confirm an orderer's state", unstarted)
+	addStep(len(steps) == 0 && len(unstarted) > 0, "once the other members have started %q, and each has a transaction, confirm an orderer's state", unstarted)
 	return steps, err
 }
 

@@ -1,10 +1,14 @@
 package company
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/deploy/restoreplan"
+	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -26,7 +30,8 @@ func (d *Directory) suspendClientsIfNeeded(plans []*restoreplan.Plan) error {
 		return nil
 	}
 	d.state.ClientSuspension = &wire.ClientSuspension{LastIssueSeconds: max(d.env.Now.Unix(), d.state.ClientSuspension.GetLastIssueSeconds()+1)}
-	d.warnings = append(d.warnings, "the orderers will refuse every existing profile, because "+cause+`. Then run "cordon company resume-clients", and update the nodes`)
+	d.warnings = append(d.warnings, "the orderers will refuse every existing profile, because "+cause+
+		`. Then run "cordon company resume-clients", and update the nodes. An orderer with version 0.3.0 or earlier needs this program first`)
 	return nil
 }
 
@@ -41,6 +46,17 @@ func (d *Directory) ResumeClients() error {
 	if err := d.saveState(); err != nil {
 		return err
 	}
+	return d.replaceIdentity()
+}
+
+// replaceIdentity first empties the identity file, since a backup may have a hard link to it. A crash in between makes the directory count as a copy.
+func (d *Directory) replaceIdentity() error {
+	path := filepath.Join(d.path, daemon.IdentityFileName)
+	if !durable.IsAbsent(path) {
+		if err := errors.Join(os.Truncate(path, 0), durable.SyncPath(path)); err != nil {
+			return err
+		}
+	}
 	return daemon.WriteIdentityFile(d.path)
 }
 
@@ -49,5 +65,5 @@ func (d *Directory) renewIdentity() error {
 	if isOriginal, err := daemon.IsOriginalDirectory(d.path); err != nil || !isOriginal {
 		return err
 	}
-	return daemon.WriteIdentityFile(d.path)
+	return d.replaceIdentity()
 }

@@ -121,3 +121,18 @@ func TestDirectoryWithoutIdentityCountsAsCopyUntilConfirmed(t *testing.T) {
 	c.restoreOrderer("confirmed", lost)
 	c.requireSuspension("confirmed", false)
 }
+
+// "cp -al" links the identity file into the backup.
+func TestRestoreFromHardLinkedBackupSuspendsClients(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	path, backupPath := filepath.Join(c.root, "a", daemon.IdentityFileName), filepath.Join(c.root, "linked")
+	c.requireNoError(os.Link(path, backupPath))
+	c.runSteps("a", (*Directory).ResumeClients, func(d *Directory) error {
+		_, err := d.RevokeClients(nil, []string{strings.Repeat("ab", 32)}, filepath.Join(c.root, "revocation.json"))
+		return err
+	})
+	c.requireNoError(os.Rename(backupPath, path))
+	c.restoreOrderer("copy", c.readConfig(firstOrderer))
+	c.requireSuspension("copy", true)
+}
