@@ -236,3 +236,11 @@ Format 4 now returns a receipt without erasable data after the retention has pas
 
 `TestNextUpdateSkipsRevisionOfLostUpdateAtOneNode` and `TestStateOfLostUpdateConfirmsNoUpdateWithItsRevision` expected `company status` to ask for an update, which a node with a lost change refuses.
 They now expect the step that names that node and its recovery. Their other checks are unchanged.
+
+## Readiness, copies and memory
+
+| Test | Change |
+|---|---|
+| `BenchmarkMemory` | Its resident floors [omit the runtime's free pages](bugs/unbounded-work/memory-benchmark-fails.md#the-executors-resident-memory). The limits are the same, and apply to smaller figures |
+| `TestNodeThatCouldReplaceNoPeerIsNotReady` | It adds a real process's [periodic checks](bugs/readiness/idle-node-hides-disk-and-clock-faults.md), which replace the comparison of clocks after a refused proposal. Its assertions are the same |
+| `TestKnownBugInPlaceWriteBackWithoutTimesIsUndetected` | Its former case is fixed, and is now `TestInPlaceWriteBackWithoutTimesIsDetected`, on a real store. It keeps the case after a power loss |
