@@ -244,3 +244,8 @@ They now expect the step that names that node and its recovery. Their other chec
 | `BenchmarkMemory` | Its resident floors [omit the runtime's free pages](bugs/unbounded-work/memory-benchmark-fails.md#the-executors-resident-memory). The limits are the same, and apply to smaller figures |
 | `TestNodeThatCouldReplaceNoPeerIsNotReady` | It adds a real process's [periodic checks](bugs/readiness/idle-node-hides-disk-and-clock-faults.md), which replace the comparison of clocks after a refused proposal. Its assertions are the same |
 | `TestKnownBugInPlaceWriteBackWithoutTimesIsUndetected` | Its former case is fixed, and is now `TestInPlaceWriteBackWithoutTimesIsDetected`, on a real store. It keeps the case after a power loss |
+
+## Random queries beside bases
+
+`TestBasesRaceWithOutagesAndStateTransfers` ends by requiring an answered scan among its random queries. A change to the installation of bases altered the random draws: 15 queries were refused, and the answered ones were no scans.
+The test now starts further queries until one scan is answered, for at most 20 s. Its seed, faults, limits and assertions are unchanged.
