@@ -113,3 +113,20 @@ func TestEveryShardErasesBesideDependentThatCannotRead(t *testing.T) {
 		}
 	})
 }
+
+// The dependent gains h, which must not see the evidence of a split. After a removal of h, the members b, c and d could read again.
+func TestKnownBugRemovedMembersBlockErasureBesideForeignMember(t *testing.T) {
+	s := startSingleNodeTiers(t, ledger.CurrentFormat, "a+b+c+d+e+f+g", "a+b+c+d", "a+b+c+d+h")
+	all, dependent, executor := s.FindCollection("a+b+c+d+e+f+g"), s.FindCollection("a+b+c+d"), firstCluster.Executor(0)
+	s.commitBlocks(all, 1)
+	s.joinCollection(dependent, 8)
+	s.removeAllBut(all, 1, 5, 6, 7)
+	s.retainVersions(2*time.Second, 1, 5, 6, 7)
+	s.runFor(4 * time.Minute)
+	s.requireTrue(s.getCommittedTip(dependent).HasMember(8) && s.countSplits(dependent) == 0, "the dependent lacks h, or has a split")
+	var violation error
+	if status := s.getStatus(executor, all); status.ErasedPosition == 0 {
+		violation = fmt.Errorf("nothing is erased, because of %q", status.RetentionBlockers)
+	}
+	require.ExpectFailure(t, violation, "the removed members that can read them")
+}

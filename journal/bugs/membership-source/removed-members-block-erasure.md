@@ -29,4 +29,4 @@ Nothing is sent without that retention, or for fewer than three omitted members.
 The erasure also waits while the dependent has no quorum that votes for the split, as it waits for any stalled dependent. `cordon status` names the dependent and the remedy: remove those members from it, or close it.
 
 **Tests.** `TestRemovedMembersInDependentDelayNoErasure`, `TestSplitEndsTheReadsOfOmittedMembers`, `TestSplitLastsFromTheRetentionUntilTheOmittedMembersAreRemoved`, `TestFaultyMembersCannotCauseASplit`
-and `TestNoBlockReadsADependencyAfterASplit`. `TestKnownBugRemovedMembersInDependentBlockErasure` shows format 3.
+and `TestNoBlockReadsADependencyAfterASplit`. `TestKnownBugRemovedMembersInDependentBlockErasure` shows format 3, and `TestKnownBugRemovedMembersBlockErasureBesideForeignMember` the foreign member.
