@@ -189,3 +189,38 @@ func TestTimeoutOfExportAppliesToEachMessage(t *testing.T) {
 		}
 	})
 }
+
+// The maker's copy cannot tell whether the signer's has the upgrade, without which that copy may send the lot again.
+func TestClosedCopyAppliesNoVerdictWhoseRouteAnUpgradeHasChanged(t *testing.T) {
+	const upstreamName = "maker"
+	t.Parallel()
+	runSupplyChain(t, ledger.CurrentFormat, 0, func(s *supplyChain) {
+		s.rejectLots()
+		lines := require.Value(s.companyClients[makerID].CreateChannel("return", ChannelEnd{sourceName, "lots"}, ChannelEnd{upstreamName, "lots"}))
+		keeping := s.lotsSource + s.lines[sourceName] + lines[0]
+		s.installContract(sourceName, keeping)
+		settledWhileOpen, earlier := s.shipLot("bad while open"), s.shipLot("bad earlier")
+		s.installContract(sourceName, strings.NewReplacer(
+			settleKeysHeader, settleKeysHeader+`send("return", verdict["name"]), `,
+			settleHeader, settleHeader+"    ctx.send(\"return\", verdict[\"name\"], verdict[\"data\"])\n    return\n",
+		).Replace(keeping))
+		s.requireDelivery(settledWhileOpen, MessageRejected, nil)
+		later := s.shipLot("bad later")
+		s.closeCollection(sourceName, s.members[sourceName]...)
+		s.requireDelivery(earlier, MessagePending, ErrRouteInDoubt)
+		s.requireDelivery(later, MessagePending, ErrVerdictNeedsPartner)
+
+		maker, results := s.companyClients[makerID], map[string]string{}
+		for verdict, err := range s.companyClients[signerID].ExportVerdicts(s.t.Context(), sourceName, time.Minute) {
+			require.NoError(s.t, err)
+			message, err := maker.ImportVerdict(s.newContext(time.Minute), verdict)
+			results[message.Name] = fmt.Sprint(message.Status, " ", errors.Is(err, ErrRouteInDoubt))
+		}
+		if expected := "map[bad earlier:pending true bad later:rejected false]"; fmt.Sprint(results) != expected {
+			s.t.Errorf("the imports have the results %v, expected %s", results, expected)
+		}
+		require.Value(s.companyClients[signerID].ApproveContract(s.newContext(time.Minute), sourceName, Contract{Name: "lots", Source: []byte(keeping)}))
+		s.requireDelivery(earlier, MessageRejected, nil)
+		s.requireLot(signerID, "bad earlier", "here absent")
+	}, upstreamName)
+}

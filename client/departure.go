@@ -174,9 +174,14 @@ func (t *transfer) findRefund(ctx context.Context, source installedEnd, refund *
 	return nil, nil
 }
 
-// addMarkerOptions returns options, which may be nil, with the keys that let the cached departures count in a rejection for source.
-func (c *Client) addMarkerOptions(source installedEnd, options *wire.DeliveryOptions) *wire.DeliveryOptions {
-	companies := contract.ListMarkingCompanies(&source.target.contracts.snapshot.Load().manifest, source.GetAddress())
+// listMarkingCompanies uses the cached departures. Its result is empty if they refund no message with nonce.
+func listMarkingCompanies(source installedEnd, nonce []byte) []uint32 {
+	return contract.ListMarkingCompanies(&source.target.contracts.snapshot.Load().manifest, source.GetAddress(), nonce)
+}
+
+// addMarkerOptions returns options, which may be nil, with the keys that let the cached departures count in the rejection of the message with nonce.
+func (c *Client) addMarkerOptions(source installedEnd, nonce []byte, options *wire.DeliveryOptions) *wire.DeliveryOptions {
+	companies := listMarkingCompanies(source, nonce)
 	if len(companies) == 0 {
 		return options
 	}
@@ -185,14 +190,14 @@ func (c *Client) addMarkerOptions(source installedEnd, options *wire.DeliveryOpt
 	return extended
 }
 
-// attestRefund returns the source's attestation that the company has departed without attesting the message with outboxKey.
+// attestRefund returns the source's attestation that the company has departed without attesting the message with outboxKey and nonce.
 // It has no attestation if that is not certain.
-func (c *Client) attestRefund(ctx context.Context, source, destination installedEnd, outboxKey []byte) (refund attestedRecord, _ error) {
+func (c *Client) attestRefund(ctx context.Context, source, destination installedEnd, outboxKey, nonce []byte) (refund attestedRecord, _ error) {
 	departure, err := c.readDeparture(ctx, source, destination, outboxKey)
 	if err == nil && departure != nil {
 		err = c.announceDeparture(ctx, source, departure)
 	}
-	if err != nil || departure == nil {
+	if err != nil || departure == nil || len(listMarkingCompanies(source, nonce)) == 0 {
 		return refund, err
 	}
 	shard := uint32(ledger.ComputeShard(outboxKey, c.engine.directory.ShardCount))

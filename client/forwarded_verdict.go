@@ -48,13 +48,14 @@ func (c *Client) ExportVerdicts(ctx context.Context, collection string, timeout 
 // buildVerdictDelivery takes a record with channel.OutboxPrefix. It returns nil if the company can attest no verdict of that message.
 func (c *Client) buildVerdictDelivery(ctx context.Context, collection string, record Record) ([]byte, error) {
 	t, sent := c.newTransfer(collection, record), &wire.MessageRecord{}
+	_ = sent.UnmarshalVTUnsafe(record.Data) // Executors have encoded it.
 	source, destination, err := t.findEnds(ctx)
 	if err != nil || t.Status == MessageSent {
 		return nil, err
 	}
 	received, err := c.readMessageRecord(ctx, destination.target, channel.BuildInboxKey(t.getID()))
 	if errors.Is(err, ErrMinorityClosure) {
-		received, err = c.attestRefund(ctx, source, destination, []byte(record.Key))
+		received, err = c.attestRefund(ctx, source, destination, []byte(record.Key), sent.Nonce)
 	}
 	if err == nil && received.needsClosureCheck {
 		err = c.checkClosure(ctx, destination)
@@ -62,7 +63,6 @@ func (c *Client) buildVerdictDelivery(ctx context.Context, collection string, re
 	if err != nil || received.attestation == nil {
 		return nil, err
 	}
-	_ = sent.UnmarshalVTUnsafe(record.Data) // Executors have encoded it.
 	return wire.Encode(&wire.MessageDelivery{
 		Address: source.GetAddress(), Nonce: sent.Nonce, Data: sent.Data, Name: t.Name, Verdict: received.record.Verdict, Attestation: received.attestation,
 	}), nil

@@ -94,7 +94,8 @@ func (e *DeliveryError) Unwrap() error { return e.Cause }
 
 // NeedsOperator reports whether a closure blocks the message, so that repeating the delivery does not complete it.
 func (e *DeliveryError) NeedsOperator() bool {
-	return errors.Is(e.Cause, ErrMinorityClosure) || errors.Is(e.Cause, ErrRefundNeedsUpgrade) || errors.Is(e.Cause, ErrVerdictNeedsPartner)
+	return errors.Is(e.Cause, ErrMinorityClosure) || errors.Is(e.Cause, ErrRefundNeedsUpgrade) || errors.Is(e.Cause, ErrVerdictNeedsPartner) ||
+		errors.Is(e.Cause, ErrRouteInDoubt)
 }
 
 // SubmitAndDeliver is Submit followed by DeliverMessages. It returns the receipt with a *DeliveryError too.

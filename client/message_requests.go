@@ -182,8 +182,13 @@ func buildDeliveryCall(end installedEnd, delivery *wire.MessageDelivery, options
 
 // submitDelivery returns the message's record after delivery, without its data. options may be nil.
 func (c *Client) submitDelivery(ctx context.Context, end installedEnd, delivery *wire.MessageDelivery, options *wire.DeliveryOptions) (*wire.MessageRecord, error) {
+	if delivery.Verdict != wire.MessageVerdict_MESSAGE_VERDICT_UNSPECIFIED {
+		if err := c.checkVerdictRoute(ctx, end, delivery); err != nil {
+			return nil, err
+		}
+	}
 	if delivery.Verdict == wire.MessageVerdict_MESSAGE_VERDICT_REJECTED {
-		options = c.addMarkerOptions(end, options)
+		options = c.addMarkerOptions(end, delivery.Nonce, options)
 	}
 	key := messageBatchKey{end.target, delivery.GetAttestation().GetShard(), string(delivery.Address)}
 	result, err := c.messages.deliveries.do(ctx, key, buildDeliveryCall(end, delivery, options),

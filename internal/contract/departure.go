@@ -50,12 +50,18 @@ func (d *delivery) listRefundKeys() (keys [][]byte) {
 	return append(keys, channel.BuildRefundKey(d.messageID))
 }
 
-// ListMarkingCompanies returns DeliveryOptions.MarkingCompanies for a rejection of a message from the end with address.
-func ListMarkingCompanies(manifest *wire.ContractManifest, address []byte) (companies []uint32) {
+// ListMarkingCompanies returns DeliveryOptions.MarkingCompanies for a rejection of the message with nonce from the end with address.
+// It is empty if no departure may count. Only clients call it.
+func ListMarkingCompanies(manifest *wire.ContractManifest, address, nonce []byte) (companies []uint32) {
 	for _, departure := range manifest.Departures {
-		if bytes.Equal(departure.Address, address) {
-			companies = append(companies, departure.MarkingCompanies...)
+		if !bytes.Equal(departure.Address, address) {
+			continue
 		}
+		// A restored copy sends a follow-up again at a later position, so executors miss that the restart has lost its marker.
+		if departure.RestartPosition > 0 && channel.IsFollowUpNonce(nonce) {
+			return nil
+		}
+		companies = append(companies, departure.MarkingCompanies...)
 	}
 	slices.Sort(companies)
 	return slices.Compact(companies)

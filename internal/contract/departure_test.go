@@ -32,7 +32,7 @@ func (c *channelEnd) submitDeparture(company uint32, end *channelEnd) string {
 
 func (c *channelEnd) requestRefund(message *wire.MessageRecord) {
 	c.t.Helper()
-	c.requestRefundWith(message, ListMarkingCompanies(c.env.Registry.manifest, c.GetAddress())...)
+	c.requestRefundWith(message, ListMarkingCompanies(c.env.Registry.manifest, c.GetAddress(), message.Nonce)...)
 }
 
 func (c *channelEnd) requestRefundWith(message *wire.MessageRecord, markingCompanies ...uint32) {
@@ -146,4 +146,32 @@ func TestRemovalCountsAsRejectionOnlyOfTheRemovedSigner(t *testing.T) {
 	source.requireBalance("-5")
 	source.deliver(message, rejected, 1)
 	source.requireBalance("0")
+}
+
+// repeatFollowUpAfterRestart returns a restored closed copy that has sent a follow-up again, and has then recorded its owner's departure.
+// The restart has lost the marker with which the owner had delivered that follow-up.
+func repeatFollowUpAfterRestart(t *testing.T) (*channelEnd, *wire.MessageRecord) {
+	source, destination := newChannelEnds(t)
+	message, restored := source.sendAmount(5), source.closeCopies()[0]
+	restored.restartWithMembers(2)
+	followUp := restored.returnAmount(1, message, "5")
+	restored.install("bank", bankSource+restored.FormatDeclaration())
+	requirePrefix(t, restored.submitDeparture(1, destination), "applied")
+	return restored, followUp
+}
+
+func TestClientRefundsNoFollowUpOfRestoredCopy(t *testing.T) {
+	restored, followUp := repeatFollowUpAfterRestart(t)
+	restored.requestRefund(followUp)
+	restored.requireBalance("-5")
+}
+
+func TestKnownBugModifiedClientRefundsFollowUpOfRestoredCopy(t *testing.T) {
+	restored, followUp := repeatFollowUpAfterRestart(t)
+	restored.requestRefundWith(followUp, 1)
+	var violation error
+	if balance := string(restored.records["falsebalance"].GetData()); balance != "-5" {
+		violation = fmt.Errorf("the balance is %s after the request", balance)
+	}
+	require.ExpectFailure(t, violation, "is 0")
 }

@@ -25,9 +25,20 @@ All messages that descend from one verdict are then on one channel, or begin wit
 **Cost.** In such a collection, a new version cannot choose a new route, and returned goods that are rejected again cannot take a third channel. A version that refunds them in the closed copy always applies.
 Executors keep one more compiled program for each replaced contract, and a delivery that sends also runs its key function.
 
-**What remains.** Two halves of the members that close separately [need not agree on the last blocks](../../../docs/internals/membership.md#changes-of-membership). If one of those installs a version that changes a route,
-the copies have no last version in common, and each can send on its own route (`TestKnownBugUpgradeInFlightAtSeparateClosuresSendsGoodsTwice`). Members that approve one closure together are not affected.
-Treating the last blocks' versions as replaced only moves that boundary, since either copy may be ahead. A fix would require that all versions of the blocks in flight declare one route. It needs the closure's last finalized position in the header, and is not built.
+## An upgrade in flight
+
+Two halves of the members that close separately [need not agree on the last blocks](../../../docs/internals/membership.md#changes-of-membership). If one of those installs a version that changes a route,
+the copies have no last version in common, and each sends on its own route. A model-run test of a deployment doubled a lot in that way, with a partition that began during the last approval.
+
+**The protection is in the client.** A copy that has a message has every version from before it. The SDK therefore compares the channels that the later versions declare for the verdict.
+Unless one company signs all of them, it applies that verdict to no closed copy, until a version keeps the goods. A copy that lacks the upgrade sends as before, so the goods arrive once.
+The pending approvals would not do: all of them can be in flight, and the copy that lacks the upgrade then sees none.
+
+It also stops a verdict if all copies have the upgrade, which no copy can tell. In a shared source whose contract has no signer of all its channels, each batch of verdicts takes one more round trip.
+`TestClosedCopyAppliesNoVerdictWhoseRouteAnUpgradeHasChanged` shows the protection.
+
+**What remains.** Executors do not enforce it, so a relay of v0.3.0 or a modified client still doubles the goods (`TestKnownBugUpgradeInFlightAtSeparateClosuresSendsGoodsTwice`). So can this client if the closure commits between its check and its delivery,
+or if the upgrade in flight adds or deletes the channel that decides whether one company signs all. The same rule in the executors would be a fix, and is not built.
 
 **Format 3** is not affected, since its closed collections apply no verdict.
 
