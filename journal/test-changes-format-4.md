@@ -249,3 +249,11 @@ They now expect the step that names that node and its recovery. Their other chec
 
 `TestBasesRaceWithOutagesAndStateTransfers` ends by requiring an answered scan among its random queries. A change to the installation of bases altered the random draws: 15 queries were refused, and the answered ones were no scans.
 The test now starts further queries until one scan is answered, for at most 20 s. Its seed, faults, limits and assertions are unchanged.
+
+## A marker for each message
+
+| Test | Change |
+|---|---|
+| `TestAttestationInTheBlockOfTheDeparturePreventsRefund` | Stricter. A trace showed its query in the block before the departure. It now shares that block, as do a refund and a refund's query. Disabling either rule for that block fails it |
+| `TestRemovalCountsAsRejectionOnlyOfTheRemovedSigner` | A removal no longer names the removed members, so the refused call has a wrong shard count instead |
+| `TestRandomMembershipSequences` | Its requests for refunds declare the markers of all companies. It no longer allows the refusal of an overtaken removal |
