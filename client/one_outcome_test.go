@@ -119,7 +119,13 @@ func addReturnedValue(transaction Transaction, shard int) Transaction {
 func TestRetryOfPrunedOutcomeIsUnknown(t *testing.T) {
 	runWithOwnedKeys(t, func(t *testing.T, l *simulatedLedger) {
 		l.installPayer(1)
-		payments := []Transaction{addReturnedValue(newPaymentCall(findKeyOnShard("call", 0), ""), 1), newPayment(findKeyOnShard("add", 0), 1)}
+		payments := []Transaction{newPaymentCall(findKeyOnShard("call", 0), ""), newPayment(findKeyOnShard("add", 0), 1)}
+		// Format 3 also withholds the receipt of a call that returns nothing.
+		l.runLocked(func() {
+			if headers := l.world.ListHeaders(l.world.Collections[0]); headers[len(headers)-1].GetRules().KeepsPrunedStatus {
+				payments[0] = addReturnedValue(payments[0], 1)
+			}
+		})
 		for _, payment := range payments {
 			l.requireApplied(l.openClient(), payment)
 		}

@@ -3,6 +3,7 @@ package scenarios
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -92,7 +93,10 @@ func TestNodeThatCouldReplaceNoPeerIsNotReady(t *testing.T) {
 			topology := newTopology(2, "a")
 			topology.CheckpointBytes = ledger.DefaultCheckpointBytes
 			s := newScenario(t, 0, topology)
-			s.addIdleChecks()
+			// Only the periodic checks compare clocks. Their disk probe would hide a failure of the other checks of a disk.
+			if strings.HasPrefix(name, "clock") {
+				s.addIdleChecks()
+			}
 			s.startNodes()
 			expected := test.listExpected(s)
 			test.setFault(s, expected[0], true)
