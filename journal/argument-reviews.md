@@ -1,7 +1,7 @@
 # Reviews of safety and impossibility arguments
 
 This is a model-written review, by a model that wrote none of the arguments or their code. Each verdict comes from reading the code and searching for a counterexample
-or, for a claim that no fix exists, for a fix. None is a proof, and the review ran no counterexample.
+or, for a claim that no fix exists, for a fix. None is a proof, and the first two reviews ran no counterexample.
 
 ## Safety
 
@@ -9,7 +9,7 @@ or, for a claim that no fix exists, for a fix. None is a proof, and the review r
 |---|---|---|---|
 | [No refund after a departure doubles goods](bugs/stale-copies/removed-signer-strands-transfers.md) | **Holds**, after a correction. If the signer also closes the source alone, its copy can attest a query whose marker the others drop. That is safe only because the delivery then follows its closure of the destination | Every attestation passes `AdmitAttestations`; a query and a departure in one block or section; uninstalled ends; messages of format 3; restores; several signers; closed copies | The SDK's batching, and the markers in an added member's export |
 | [Quorums intersect while a third member joins](bugs/membership-source/addition-pauses-two-members.md) | **Holds** | The ordinary quorum against each removal and closure, including the new member's alone; a second addition; the mark across epochs; the frozen vector; the horizon; every use of `CountQuorumClusters` | Liveness under faults |
-| [Detection of copied files](bugs/lost-votes/identity-file-misses-two-copies.md) | **The detection holds. Its list of what remains did not:** a tool that compares only content and keeps no times, such as `rsync -rc`, skipped both files for a copy of any age. The heartbeat now holds its time, and the list is longer | Each kind of write-back against both files; stores without an identity file; a stale heartbeat after a rollback | That later change, real tools, power losses, and file systems other than by their documented times |
+| [Detection of copied files](bugs/lost-votes/identity-file-misses-two-copies.md) | **The detection holds. Its list of what remains did not:** a tool that compares only content and keeps no times, such as `rsync -rc`, skipped both files for a copy of any age. The heartbeat now holds its time, and a [sync marker](#a-third-review) covers the rest, except after a power loss | Each kind of write-back against both files; stores without an identity file; a stale heartbeat after a rollback | That later change, real tools, power losses, and file systems other than by their documented times |
 | [An intact voter continues at an anchor with its votes](../docs/internals/catch-up.md#continuing-at-an-anchor) | **Holds.** Its record still bounds its votes and reports. It lacks the window of earlier batches only at heights that are already final | `Replica.restore` with a record below the anchor or of an earlier epoch; `canBeOnLog`; the threshold of the horizon | A crash at each write of the deletion |
 | [A recovering voter talks to omitted members](../docs/internals/membership.md#changes-of-membership) | **Holds.** They are no quorum unless the company leaves, and then it ignores them. Their tiers' certificates do not verify. The blocks that it serves are of their epoch | `isWithheld`, `isFormerMember`, and each message that has batches | "Its cluster has not ended the epoch" rests on one honest orderer, which may lag. That orderer would send the same messages itself |
 | [The thresholds of a hold](../docs/internals/membership.md#late-members) | **Holds.** f orderers can neither start a hold, nor keep or end one, nor make a member count as started | All four thresholds; stale releases from an earlier hold; restarts; a retention that starts later | Reads do not wait for the hold, so it must commit within one retention. The hold of a closed copy |
@@ -23,10 +23,10 @@ or, for a claim that no fix exists, for a fix. None is a proof, and the review r
 | [A restored shard stops the others](bugs/coupled-progress/restored-shard-stops-healthy-shards.md) | **Holds for the keys that a cross-shard write makes depend on the lost shard.** That the other keys stop too, and after a mere read, follows from executing in order, and is no impossibility |
 | [A member outside the quorum waits on an ordered read](bugs/stalled-reads/shard-waits-on-ordered-read.md) | **Holds** for the transactions that depend on the read, which is all that it claims |
 | [Release times carry data](bugs/leaks/release-times-carry-data.md) | **Holds** while honest executors are slow or down. The leak of a healthy cluster has a fix, as the file says |
-| [The requested interval shows a rival's volume](bugs/leaks/requested-interval-reveals-rivals-volume.md) | **Holds only for the fact of an overload,** and as a conflict with the required throughput: fixed shares would hide it. It does not cover the request's value |
-| [Removed members block an erasure](bugs/membership-source/removed-members-block-erasure.md) | **Holds for executors.** A change of the dependent's protocol is a fix, as the file says |
+| [The requested interval shows a rival's volume](bugs/leaks/requested-interval-reveals-rivals-volume.md) | **Holds only for the fact of an overload,** and as a conflict with the required throughput: fixed shares would hide it. The argument about the request's value [came later](#a-third-review) |
+| [Removed members block an erasure](bugs/membership-source/removed-members-block-erasure.md) | **Holds for executors.** A change of the dependent's protocol is a fix, which format 4 [now has](#a-third-review) |
 | [A foreign position passes a condition](bugs/misread-input/foreign-position-passes-condition.md) | **Holds for a bare number.** Positions that name their collection are a fix, which changes three interfaces |
-| [A short retention leaves a retry without a receipt](bugs/retry-identity/short-retention-hides-status.md) | **Holds for a receipt with a value that may be purged.** It does not cover one without values, or a collection that allows no purges |
+| [A short retention leaves a retry without a receipt](bugs/retry-identity/short-retention-hides-status.md) | **Holds for a receipt with a value that may be purged.** Format 4 now keeps one without values, and [the rest](#a-third-review) was reviewed again |
 
 The measurements in those files were not repeated. The hold of 30 days after a closure, and the approvals and forwarded verdicts of a closed copy, have had no second reader.
 
@@ -38,11 +38,11 @@ a stop that one faulty node can cause, and a discarded store without damage. It 
 | Change | Verdict | Checked | Not checked |
 |---|---|---|---|
 | [Checkpoint tags](bugs/coupled-progress/slow-clock-releases-needed-versions.md) | **Holds.** A missing, repeated or forged tag can only delay a deletion, as do orderers of v0.3.0, which send none | That a tag follows its checkpoint; the limits of both lists; that no result depends on a tag | The cost of the probes |
-| [A transfer fetches the oldest base](bugs/irreplaceable-base/transfer-skips-needed-versions.md) | **Holds within its stated limits.** One of those needs a faulty peer and a stopped one, and so exceeds the fault bound. Three abandoned fetches need no fault | Each end of the survey; that a fetched base is certified | Restores from salvaged records |
+| [A transfer fetches the oldest base](bugs/irreplaceable-base/transfer-skips-needed-versions.md) | **Held within two stated limits,** which [a later fix](#a-third-review) has removed: a faulty peer beside a stopped one, and three abandoned fetches | Each end of the survey; that a fetched base is certified | Restores from salvaged records |
 | [A later retention withdraws an earlier one](bugs/directory-state/replaced-retention-still-applies.md) | **Holds for up to three members,** as it states. It changes only offers and votes, and no rule of validity | Each use of `IsWithdrawn`; the limit of an offer; that no leader can add `ends_hold` to a header | A leader of v0.3.0 |
 | [A call checks its earlier shard](bugs/retry-identity/modified-client-executes-call-again.md) | **Holds.** All members compute the same shards, since the last join's position hides the sources that an added member lacks. Format 3 ignores the request's new field | Restarts; joins; the ninth upgrade; several contracts; unbound calls, which check all shards; that no scratch value outlives a transaction | Staged values |
 | [One verdict for all variants](bugs/stale-copies/variants-of-returned-goods-never-settle.md) | **Holds in format 4.** A variant that the destination accepted in format 3 may have no record of its nonce, so a restored copy's other variant can still arrive after the upgrade | That executors of format 3 use no delivery option, and send no follow-up; that only a forwarded verdict can name another variant; one faulty signer, which can only cause a rejection | The order of forwarded verdicts |
-| [Refunds after a signer's removal from the source](bugs/stale-copies/removed-signer-strands-transfers.md) | **Holds.** An attested message has a later marker in the parent's state, or a removed sender, and either prevents its refund | Messages of format 3; the list of removed members; that the SDK of v0.3.0 repeats a query without a path | That the other members always keep that parent |
+| [Refunds after a signer's removal from the source](bugs/stale-copies/removed-signer-strands-transfers.md) | **Holds.** An attested message has a later marker in the parent's state, now its own, or a removed sender, and either prevents its refund | Messages of format 3; the list of removed members; that the SDK of v0.3.0 repeats a query without a path | That the other members always keep that parent |
 | [Reads that allow stale data](bugs/stalled-reads/isolation-blocks-override.md) | **Holds.** A faulty origin that sets the flag in format 3 splits only the votes for its own batch, since a certificate keeps its summary's bytes | Blocks with both kinds of read; malformed extensions; the summary's size limit | Liveness in a mixed cluster |
 | [A copy from the last second](bugs/lost-votes/identity-file-misses-two-copies.md) | **Holds, after two corrections.** This review at first missed that the commands for a stopped node opened its store without the check. A false detection costs a recovery of the votes, and discards no store | Each place that opens a node's store; that an absent file counts as unchanged | Real tools and power losses |
 | [A start verifies the database](bugs/disk-damage/ready-node-lacks-blob-file.md) | **Holds.** An error counts only if the file is still in use afterwards. A lack of descriptors or permissions is no corruption | Concurrent compactions; excised tables; a backup's check of a manifest that Pebble is removing | The time of a start on a slow disk |
@@ -51,9 +51,41 @@ a stop that one faulty node can cause, and a discarded store without damage. It 
 |---|---|
 | [A call whose keys have moved must give up a property](bugs/retry-identity/modified-client-executes-call-again.md#what-a-fix-must-give-up) | **Holds,** now that it names compatibility as a choice |
 | [An attested message stays open](bugs/stale-copies/removed-signer-strands-transfers.md#what-stays-open) | **Holds if the signer never returns, or has left the source.** Otherwise it rests on the choice to tell a removed company nothing: a destination could give that company the verdicts of its own deliveries |
-| [A transaction that writes cannot wait for a lag above a minute](bugs/coupled-progress/lagging-shard-starves-reads.md#a-lag-above-50-s) | **Holds as a conflict of its three promises,** of which the lifetime of one minute is a choice. It does not cover a read without writes, which [still starves under a growing lag](test-changes-format-4.md#a-second-review) |
+| [A transaction that writes cannot wait for a lag above a minute](bugs/coupled-progress/lagging-shard-starves-reads.md#a-lag-above-50-s) | **Holds as a conflict of its three promises,** of which the lifetime of one minute is a choice. It does not cover a read without writes, which is [now answered](bugs/stalled-reads/brief-stall-drops-answer.md) under a growing lag |
 | [A read behind an unobserved outage stalls its shard](bugs/stalled-reads/shard-waits-on-ordered-read.md) | **Holds while the firewall's output is unchanged,** and for the transactions that depend on the read. That the shard's others wait too follows from executing in order |
 
 ## A replaced retention
 
 A model that had not written it checked [the argument](bugs/directory-state/replaced-retention-still-applies.md) that a signed retention cannot be withdrawn. It holds while a quorum of four or more members must progress without one of them, since the others cannot tell a withdrawal from a delay.
+
+## A third review
+
+This model-written review covers d19ce6fa to 154f72a5, none of which its model wrote. It looked for the faults of the second review, and for doubled or lost goods, values that outlive their erasure report, and leaks.
+It ran one counterexample in the simulator, and no released program, replay or real process.
+
+| Change | Verdict | Checked | Not checked |
+|---|---|---|---|
+| [Kept receipts](bugs/retry-identity/short-retention-hides-status.md) | **Holds.** A kept result has no record's data. Before the earliest position, a reply depends only on unexpired records, so no merge or base changes it | Each field of a result; that format 3 sets no bit and writes no vector; fences; deltas after an empty base block; extended outcomes; the lengths of expiring keys; an added member's export | The cost; the scan inside a history gap |
+| [Splits](bugs/membership-source/removed-members-block-erasure.md) | **No fork and no veto, but two costs.** A split needs only the signatures, not the commit. A faulty member that has an honest one's approval can therefore split a dependent while the dependency continues. In a run, another member then erased nothing there, and its status named only a checkpoint. Also, v0.3.0 promised a removed company nothing later, and a split tells it of removals and of a retention | That a split's block has no read; removals and additions after a split; nested evidence; the offers to v0.3.0; `canRemovedMembersRead` | A faulty approver that varies its signature; a voter without the past epochs |
+| [A marker for each message](bugs/stale-copies/later-delivery-prevents-refund.md) | **Holds.** Markers only rise, and a rejection that declares too few counts no departure | Reused names; queries of earlier positions; a query, a departure and a refund in one block; restarts; messages and deliveries of format 3; the batch size of v0.3.0; each index into the declared keys | The markers in an added member's export |
+| [One route for a verdict's goods](bugs/stale-copies/versions-of-closed-copies-send-goods-twice.md) | **Holds if the copies have a last version in common,** as it states. It rules out two arrivals. One copy's version can still keep goods that another copy sends on a channel which its owner signs alone | Equal channel lines; a reload against an installation; the step limit; that a common signer needs no route | Restores of one copy |
+| [A base on one peer's word](bugs/irreplaceable-base/transfer-skips-needed-versions.md) | **Holds within its stated limit** | Each way to reach unanimity; that the headers are certified; that no request is new | Liveness with many readers |
+| [Timestamps in a restore](bugs/irreplaceable-base/backup-of-rebuilt-executor-cannot-restore.md) | **Holds within its stated limit.** No deletion relies on them | The conditions on both clock eras; the omission from a backup | Real restores |
+| [The wait after a late dependent](bugs/irreplaceable-base/late-dependent-shortens-backup-window.md) | **Safe, and partial.** It only delays a deletion. It ensures a sixteenth of the retention between backups, and 10 s after a restart, whereas the manual names an eighth | The order of the readers; restarts | |
+| [A dependent that can never start](bugs/coupled-progress/unstartable-dependent-stops-erasure.md) | **Holds while its quorum needs this company.** From four members on, the partners can start it. Its reads are then lost only to an executor that hears nothing of it for a retention, in a collection that its company is closing | Retired and delegated keys | That case was not run |
+| [Idle checks](bugs/readiness/idle-node-hides-disk-and-clock-faults.md) and [cut-off voters](bugs/readiness/orderer-cut-off-from-partners-stays-ready.md) | **Holds.** They change only readiness, and f peers cannot. A partner that the quorum needs can make up to 2f voters unready, not just one | The handlers of v0.3.0; that a probe waits for no other job | Orderers of v0.2.0 |
+| [The sync marker](bugs/lost-votes/identity-file-misses-two-copies.md) | **Holds.** A false detection costs a recovery of the votes, and discards no store | That it follows the sync; replaced stores; rollbacks | Pebble's sequence numbers after a real power loss |
+| The company directory's serials, revision tags and hard links | **Holds** | A crash between the truncation and the rename; that the serial only rises | A clock that is years ahead |
+
+The other commits of that range were read once, without a finding. Refusing the gateway's token while a user has its file is right, since the alternative gives that user the profile's rights.
+
+| Claim that no fix exists | Verdict |
+|---|---|
+| [A foreign position passes a condition](bugs/misread-input/foreign-position-passes-condition.md) | **Holds while every collection counts from 1.** A range for each collection is a compatible fix for positions from format 4 on. The file rejects it for its size and for the earlier positions, which is a choice |
+| [A receipt with data cannot return](bugs/retry-identity/short-retention-hides-status.md) | **Holds for data that has been replaced or purged.** Dropping every event, message and value that is still current is a choice, since executors do not track where bytes come from |
+| [The size of an overload shows](bugs/leaks/requested-interval-reveals-rivals-volume.md#why-the-size-of-the-overload-shows) | **Holds in that latency shows some of it,** unless shares are fixed. That a coarser request removes no information is not shown: the evidence is one topology, and the request's upper limit shows the number of collections |
+| [An old client is refused for days](bugs/retry-identity/old-client-refused-beyond-25-hours.md) | **Holds for a rule of the executors,** if timestamps may jump. Blocks from an upgraded client are a fix, which the file leaves to the operator |
+| [A variant of format 3 arrives again](bugs/stale-copies/variants-of-returned-goods-never-settle.md) | **Holds for a rule that reads only the two states.** The destination's log has the first delivery's nonce, but a member with a retention or a later join lacks that block |
+| [A base of v0.3.0 after a step back](bugs/coupled-progress/slow-clock-releases-needed-versions.md) | **Holds** for the store alone |
+
+A write-back after a power loss, and an upgrade in flight at two closures, each have a known fix that is not built. Their files claim no impossibility.
