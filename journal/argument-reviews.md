@@ -60,15 +60,16 @@ A model that had not written it checked [the argument](bugs/directory-state/repl
 
 ## A third review
 
-This model-written review covers d19ce6fa to 154f72a5, none of which its model wrote. It looked for the faults of the second review, and for doubled or lost goods, values that outlive their erasure report, and leaks.
-It ran one counterexample in the simulator, and no released program, replay or real process.
+This model-written review covers d19ce6fa to c7e7ac5f, none of which its model wrote. It looked for the faults of the second review, and for doubled or lost goods, values that outlive their erasure report, and leaks.
+It ran two counterexamples in the simulator, and no released program, replay or real process.
 
 | Change | Verdict | Checked | Not checked |
 |---|---|---|---|
 | [Kept receipts](bugs/retry-identity/short-retention-hides-status.md) | **Holds.** A kept result has no record's data. Before the earliest position, a reply depends only on unexpired records, so no merge or base changes it | Each field of a result; that format 3 sets no bit and writes no vector; fences; deltas after an empty base block; extended outcomes; the lengths of expiring keys; an added member's export | The cost; the scan inside a history gap |
 | [Splits](bugs/membership-source/removed-members-block-erasure.md) | **No fork and no veto, but two costs.** A split needs only the signatures, not the commit. A faulty member that has an honest one's approval can therefore split a dependent while the dependency continues. In a run, another member then erased nothing there, and its status named only a checkpoint. Also, v0.3.0 promised a removed company nothing later, and a split tells it of removals and of a retention | That a split's block has no read; removals and additions after a split; nested evidence; the offers to v0.3.0; `canRemovedMembersRead` | A faulty approver that varies its signature; a voter without the past epochs |
-| [A marker for each message](bugs/stale-copies/later-delivery-prevents-refund.md) | **Holds.** Markers only rise, and a rejection that declares too few counts no departure | Reused names; queries of earlier positions; a query, a departure and a refund in one block; restarts; messages and deliveries of format 3; the batch size of v0.3.0; each index into the declared keys | The markers in an added member's export |
+| [A marker for each message](bugs/stale-copies/later-delivery-prevents-refund.md) | **Holds, except for a restored copy's follow-up,** which this review missed and [a test found](bugs/stale-copies/restored-copy-refunds-accepted-follow-up.md). Markers only rise, and a rejection that declares too few counts no departure | Reused names; queries of earlier positions; a query, a departure and a refund in one block; restarts; messages and deliveries of format 3; the batch size of v0.3.0; each index into the declared keys | The markers in an added member's export |
 | [One route for a verdict's goods](bugs/stale-copies/versions-of-closed-copies-send-goods-twice.md) | **Holds if the copies have a last version in common,** as it states. It rules out two arrivals. One copy's version can still keep goods that another copy sends on a channel which its owner signs alone | Equal channel lines; a reload against an installation; the step limit; that a common signer needs no route | Restores of one copy |
+| [The client's check of a route](bugs/stale-copies/versions-of-closed-copies-send-goods-twice.md#an-upgrade-in-flight) | **Partial,** as it states. In a run, a client also skipped the check because its cached version had a common signer, although the installed one had none | Which versions it compares; that format 3 skips it | Its probe of the closure |
 | [A base on one peer's word](bugs/irreplaceable-base/transfer-skips-needed-versions.md) | **Holds within its stated limit** | Each way to reach unanimity; that the headers are certified; that no request is new | Liveness with many readers |
 | [Timestamps in a restore](bugs/irreplaceable-base/backup-of-rebuilt-executor-cannot-restore.md) | **Holds within its stated limit.** No deletion relies on them | The conditions on both clock eras; the omission from a backup | Real restores |
 | [The wait after a late dependent](bugs/irreplaceable-base/late-dependent-shortens-backup-window.md) | **Safe, and partial.** It only delays a deletion. It ensures a sixteenth of the retention between backups, and 10 s after a restart, whereas the manual names an eighth | The order of the readers; restarts | |

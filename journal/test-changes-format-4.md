@@ -51,7 +51,7 @@ Another model compared the tests that were modified or deleted after 98c05a55, t
 | `harness.HideCopy` writes an identity file; a plan for two members no longer pauses; the retry of staged values; the submissions' cache | As strict or stricter, for the new behavior |
 | The check of lots in `TestRandomMembershipSequences` reads both ends in both orders | As strict: each doubled or lost lot fails one order. It permits only a transfer that advances between two reads |
 | The same test gives up a change after 100,000 draws | Justified: it looped for ever once every shared collection was closed |
-| `TestCopyWrittenBackAfterKillIsDetected` has more tools and ages | Stricter. The undetected copy from the last second is now an expected failure |
+| `TestCopyWrittenBackAfterKillIsDetected` has more tools and ages | Stricter. The copy from the last second was an expected failure, and is now detected |
 | Fixtures, shared helpers and added assertions | As strict |
 
 ## Ports of reproducers
@@ -147,7 +147,7 @@ A model that wrote none of the changes from "The scrub's test" to here has compa
 
 | Test | Verdict |
 |---|---|
-| `TestKnownBugLongLagStarvesReads` | **Its workload has changed, and the former one still shows the bug.** In one run of format 4 with a delay of 60 s and a write every 100 ms, a lone read had no receipt after 210 s. The lag had grown from 70 to 126 s. `TestKnownBugGrowingLagStarvesLoneRead` has since restored that workload, and `TestReadWaitsForLagOfOverOneMinute` covers only a steady lag. The tests with lags of up to 15 s keep their interval |
+| `TestKnownBugLongLagStarvesReads` | **Its workload has changed, and the former one still shows the bug.** In one run of format 4 with a delay of 60 s and a write every 100 ms, a lone read had no receipt after 210 s. The lag had grown from 70 to 126 s. `TestLoneReadIsAnsweredUnderGrowingLag` has that workload, and passes since a later fix, whereas `TestReadWaitsForLagOfOverOneMinute` covers only a steady lag. The tests with lags of up to 15 s keep their interval |
 | `TestIsolatedMemberReadsNoStalePosition` | **Weaker, since the fix was undone in format 3,** where an isolated company reads stale data as in v0.3.0. It is unchanged in format 4 |
 
 Three others follow a recorded cost of a fix. `TestCallAppliesWhileTheOtherShardIsPaused` and `TestSearchEndsWithTheOutcomesOfFormat2` no longer require that a moved call is independent of its earlier shard for 25 hours.
@@ -219,7 +219,7 @@ Format 4 now returns a receipt without erasable data after the retention has pas
 
 | Test | Change |
 |---|---|
-| `TestRetryOfPrunedOutcomeIsUnknown`, `TestPrunedRetryLearnsItsStatusAfterDependencyHasClosed` | The call that returned nothing now has an `add` beside it. The expected results are unchanged |
+| `TestRetryOfPrunedOutcomeIsUnknown`, `TestPrunedRetryLearnsItsStatusAfterDependencyHasClosed` | In format 4, the call that returned nothing now has an `add` beside it. The expected results are unchanged |
 | `TestRetryAfterShortRetentionLearnsItsStatus` | Likewise. Its failed condition moved to `TestReceiptWithoutErasableDataOutlastsShortRetention`, and it gained an event, a return value and a refusal's message |
 | `TestOperationsPurge` | The retry of the purged `put` must get its first ID, instead of `history_pruned` |
 | The expected failure of a retry without a receipt | Its transaction returned a value, which is now the asserted boundary |
@@ -242,13 +242,13 @@ They now expect the step that names that node and its recovery. Their other chec
 | Test | Change |
 |---|---|
 | `BenchmarkMemory` | Its resident floors [omit the runtime's free pages](bugs/unbounded-work/memory-benchmark-fails.md#the-executors-resident-memory). The limits are the same, and apply to smaller figures |
-| `TestNodeThatCouldReplaceNoPeerIsNotReady` | It adds a real process's [periodic checks](bugs/readiness/idle-node-hides-disk-and-clock-faults.md), which replace the comparison of clocks after a refused proposal. Its assertions are the same |
+| `TestNodeThatCouldReplaceNoPeerIsNotReady` | Its cases with a wrong clock add a real process's [periodic checks](bugs/readiness/idle-node-hides-disk-and-clock-faults.md), which replace the comparison of clocks after a refused proposal. Its assertions are the same |
 | `TestKnownBugInPlaceWriteBackWithoutTimesIsUndetected` | Its former case is fixed, and is now `TestInPlaceWriteBackWithoutTimesIsDetected`, on a real store. It keeps the case after a power loss |
 
 ## Random queries beside bases
 
 `TestBasesRaceWithOutagesAndStateTransfers` ends by requiring an answered scan among its random queries. A change to the installation of bases altered the random draws: 15 queries were refused, and the answered ones were no scans.
-The test now starts further queries until one scan is answered, for at most 20 s. Its seed, faults, limits and assertions are unchanged.
+The test then started further queries until one scan was answered. It passes without those again, so they are gone.
 
 ## A marker for each message
 
@@ -257,3 +257,38 @@ The test now starts further queries until one scan is answered, for at most 20 s
 | `TestAttestationInTheBlockOfTheDeparturePreventsRefund` | Stricter. A trace showed its query in the block before the departure. It now shares that block, as do a refund and a refund's query. Disabling either rule for that block fails it |
 | `TestRemovalCountsAsRejectionOnlyOfTheRemovedSigner` | A removal no longer names the removed members, so the refused call has a wrong shard count instead |
 | `TestRandomMembershipSequences` | Its requests for refunds declare the markers of all companies. It no longer allows the refusal of an overtaken removal |
+
+## A third review
+
+A model that wrote none of the changes has compared each test that changed from d19ce6fa to c7e7ac5f with its earlier text. It found no changed seed, and no raised limit. It read no new test file, and ran no mutation.
+Three tests were weaker without need. It has restored them, and each passed five times:
+
+| Test | How it was weaker |
+|---|---|
+| `TestRetryOfPrunedOutcomeIsUnknown` | Its call returned a value in format 3 too, so it no longer showed that this format withholds the receipt of one that returns nothing |
+| `TestNodeThatCouldReplaceNoPeerIsNotReady` | Every case had the disk probe, which would have hidden a failure of the checks of flushes and releases |
+| `TestBasesRaceWithOutagesAndStateTransfers` | Its required scan could follow all faults and erasures, in added queries |
+
+| Other change | Verdict |
+|---|---|
+| `BenchmarkMemory` | Justified. It no longer sees a growth of free pages in a floor. A leak of the same size raises the smaller floors' ratio more, and the excess of a peak is stricter. It was not run |
+| `TestBackloggedCollectionsShareTheExecutors` | Justified, since its former steps were the leak. Its limit of 15 s is loose: the lag is 8.3 s, and was 6.4 s |
+| `TestFaultyPeerMakesTransferSkipNoNeededVersion` | Justified, and stricter otherwise: the transfer must not end before the honest peer returns, also with two shards |
+| `TestVersionsThatRemovedMembersCanReadAreKept`, and the expected failures of an erasure and a write-back | As strict. Each former case is required to pass in another test, or still runs |
+| The promise check's HTTP status | Stricter, except that 403 and 500 may now be `unknown`, as the manual says |
+| `TestAttestationInTheBlockOfTheDeparturePreventsRefund` | Stricter. It passed 20 times, but still does not assert that its submissions share a block |
+| `TestOperationsPurge`, `TestRetryAfterShortRetentionLearnsItsStatus`, `TestPrunedRetryLearnsItsStatusAfterDependencyHasClosed` | As strict, for the kept receipts. They run only in format 4 |
+| `TestRemovalCountsAsRejectionOnlyOfTheRemovedSigner`, and the two tests of a lost update's step | As strict, for the new option and the new text |
+| The lone read, the rival's volume, the commands on a stopped store, and the refund after a later delivery | Stricter |
+
+It also compared the seven ports with their reproducers, and ran none:
+
+| Port | Verdict |
+|---|---|
+| The audit after a clock correction | The same verdict, which still requires a deleted block |
+| The audit of a long vector | The same verdict. Its wait avoids a deletion during the audit, which was [another bug](bugs/misread-evidence/audit-accuses-orderer-that-prunes-between-pages.md) and has its own test |
+| A removed member cannot close | The same verdict. It uses `--together` only if the refusal names it |
+| A restore readmits a revoked client | As strict, before and after the confirmation |
+| A restore undoes a purge | Weaker only for purges that no surviving node knows |
+| A lagging executor | As strict as was decided: not ready before the crash, and a receipt afterwards, with the CPU limit kept throughout |
+| A restored shard | As strict as was decided: the later write is exported, and both shards take writes and reads after the restore |
