@@ -59,6 +59,7 @@ func (w *partnerWatch) startRound() {
 func (w *partnerWatch) handleCheck(from ledger.NodeID, log *collectionLog, check *wire.PartnerCheck) {
 	switch {
 	case log == nil:
+	case log.env.GetWireVersion(from) < wire.Version4: // The sender may have reconnected with an earlier program since.
 	case !check.Answer:
 		answer := &wire.PartnerCheck{Answer: true, ReachesPartners: w.probePartners(log)}
 		log.send(&wire.Message{Body: &wire.Message_PartnerCheck{PartnerCheck: answer}}, from)
