@@ -28,11 +28,6 @@ func (c *Client) checkVerdictRoute(ctx context.Context, source installedEnd, ver
 	if len(target.Committee) == 1 || !target.getFormat().GetRules().SettlesAfterClosure || channel.IsFollowUpNonce(verdict.Nonce) {
 		return nil
 	}
-	if cached := target.contracts.snapshot.Load().findVersion(source.contract, latestPosition); cached != nil {
-		if program := cached.program.Load(); program != nil && haveCommonSigner(program.Channels) {
-			return nil
-		}
-	}
 	// The delivery would follow an upgrade that the cache lacks.
 	snapshot, err := c.loadContracts(ctx, target, time.Now())
 	if err != nil {
