@@ -23,3 +23,5 @@ voter unready. The cause names the partner and the collection, which is all that
 **Cost.** While a partner is down, each voter sends 3f requests per affected collection every 2 s. Orderers of v0.3.0 take no part within the cluster, but do answer as partners.
 
 **Tests.** `TestIdleVoterThatIsCutOffFromPartnerIsNotReady`. `TestPartnersOutageLeavesVotersReady` checks for false alarms.
+
+The first version answered a check whose sender had meanwhile returned to v0.3.0, which does not know that message. Simulator seed 881106 found that, and `TestPartnerCheckOfRolledBackOrdererGetsNoAnswer` shows the fix.
