@@ -68,13 +68,13 @@ func scanBackup(ctx context.Context, directory *backup.Directory, workDirectory 
 	if err != nil {
 		return err
 	}
-	return readSpooledRecords(spool, func(store *records.Store) error {
+	return readSpooledRecords(spool, workDirectory, func(store *records.Store) error {
 		return executor.ScanUnpurgedRecords(ctx, store, collection, position, visit)
 	})
 }
 
-// readSpooledRecords calls read with the executor's store in spool, and closes spool.
-func readSpooledRecords(spool *backup.Spool, read func(*records.Store) error) error {
+// readSpooledRecords calls read with the executor's store in spool, and closes spool. An index rebuild uses the volume of workDirectory.
+func readSpooledRecords(spool *backup.Spool, workDirectory string, read func(*records.Store) error) error {
 	defer spool.Close()
-	return pebblekv.ReadBackup(spool.Contents, func(store kv.Store) error { return read(records.NewReadOnlyStore(store)) })
+	return pebblekv.ReadBackup(spool.Contents, func(store kv.Store) error { return read(records.NewReadOnlyStore(store, workDirectory)) })
 }

@@ -38,7 +38,7 @@ func ExportState(ctx context.Context, configPath, collectionName, memberName, ou
 	}); err != nil {
 		return nil, nil, err
 	}
-	err = readSpooledRecords(spool, func(store *records.Store) (err error) {
+	err = readSpooledRecords(spool, filepath.Dir(outputPath), func(store *records.Store) (err error) {
 		if joinBlock, err = export.FindJoinBlock(store, c.directory, collection, ledger.CompanyID(companies[memberIndex].Id)); err == nil {
 			artifact, err = writeExportedRecords(ctx, store, collection, joinBlock, outputPath)
 		}

@@ -66,6 +66,19 @@ func (d *DiskDirectory) Create(name string) (File, error) {
 	return &diskFile{name: name, file: file}, nil
 }
 
+// CreateTemporary returns an empty File on the volume of directoryPath. It has no name on disk, so a killed process
+// leaves none of its content. GetName returns name.
+func CreateTemporary(directoryPath, name string) (File, error) {
+	file, err := os.CreateTemp(directoryPath, ".cordon-temporary-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &diskFile{name: name, file: file}, nil
+}
+
 // Open implements Directory. A file that the process may not write is opened for reading.
 func (d *DiskDirectory) Open(name string) (File, error) {
 	file, err := os.OpenFile(d.getPath(name), os.O_RDWR, 0)

@@ -198,7 +198,7 @@ func (c *collection) newBuilderOfLevel(level uint32) *runBuilder {
 // buildOverdueRuns bounds the memory of a collection that is being opened. It has work only if the
 // index was discarded or the limits have shrunk.
 func (c *collection) buildOverdueRuns() (err error) {
-	for err == nil && !c.store.isReadOnly && c.view.Load().isOverdue() {
+	for err == nil && c.view.Load().isOverdue() {
 		level, _ := c.view.Load().findLevelToBuild()
 		builder := c.newBuilderOfLevel(level)
 		for isFinished := false; !isFinished && err == nil; {

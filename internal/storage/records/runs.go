@@ -35,6 +35,9 @@ func (s *Store) readIndexManifest(collection uint64) (*wire.IndexManifest, error
 
 // discardIndex removes every run of a collection that is being opened. replayLog then builds the index again.
 func (c *collection) discardIndex() error {
+	if c.store.isReadOnly {
+		return nil
+	}
 	if err := c.store.setMetadata(buildMetadataKey(metadataManifest, c.id), nil); err != nil {
 		return err
 	}
@@ -79,6 +82,13 @@ func (c *collection) removeTablesExcept(runs []*run) error {
 		}
 	}
 	return err
+}
+
+func (c *collection) createTableFile(name string) (files.File, error) {
+	if c.store.isReadOnly {
+		return files.CreateTemporary(c.store.temporaryDirectory, name)
+	}
+	return c.directory.Create(name)
 }
 
 // runBuilder writes one run in steps. It replaces either a memtable or adjacent runs.
@@ -170,7 +180,7 @@ func (b *runBuilder) addEntry(entry *kv.Entry) error {
 
 func (b *runBuilder) writeEntry(entry *kv.Entry) (err error) {
 	if c := b.collection; b.writer == nil {
-		if b.file, err = c.directory.Create(c.indexSeries.formatName(c.nextTableNumber)); err != nil {
+		if b.file, err = c.createTableFile(c.indexSeries.formatName(c.nextTableNumber)); err != nil {
 			return err
 		}
 		b.writer, b.syncedBytes = table.NewWriter(b.file, true), 0
@@ -208,19 +218,25 @@ func (b *runBuilder) finishTable() error {
 }
 
 // installRun replaces the builder's inputs with its result: in the manifest, then for readers, and last on disk.
+// A read-only Store replaces them only for readers.
 func (b *runBuilder) installRun() error {
 	c := b.collection
 	runs, index := c.view.Load().runs, 0
 	if b.memtable == nil {
 		index = slices.Index(runs, b.mergedRuns[0])
-	} else {
+	}
+	runs = slices.Concat(runs[:index], []*run{b.result}, runs[index+len(b.mergedRuns):])
+	if c.store.isReadOnly {
+		b.publishRuns(runs)
+		return nil
+	}
+	if b.memtable != nil {
 		// The run points into the logs.
 		if err := c.syncLogs(); err != nil {
 			return err
 		}
 		c.indexedProgress = b.memtable.progress
 	}
-	runs = slices.Concat(runs[:index], []*run{b.result}, runs[index+len(b.mergedRuns):])
 	manifest := &wire.IndexManifest{Progress: c.indexedProgress}
 	for _, run := range runs {
 		manifest.Runs = append(manifest.Runs, run.IndexRun)
@@ -228,11 +244,7 @@ func (b *runBuilder) installRun() error {
 	if err := c.store.setMetadata(buildMetadataKey(metadataManifest, c.id), wire.Encode(manifest)); err != nil {
 		return err
 	}
-	c.writeMutex.Lock()
-	v := *c.view.Load()
-	v.runs, v.memtables = runs, slices.DeleteFunc(slices.Clone(v.memtables), func(m *memtable) bool { return m == b.memtable })
-	c.publishView(v)
-	c.writeMutex.Unlock()
+	b.publishRuns(runs)
 	for _, run := range b.mergedRuns {
 		for _, t := range run.tables {
 			if err := c.directory.Remove(t.GetFile().GetName()); err != nil {
@@ -241,4 +253,14 @@ func (b *runBuilder) installRun() error {
 		}
 	}
 	return nil
+}
+
+// publishRuns shows runs to readers, and removes the builder's memtable from their view.
+func (b *runBuilder) publishRuns(runs []*run) {
+	c := b.collection
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	v := *c.view.Load()
+	v.runs, v.memtables = runs, slices.DeleteFunc(slices.Clone(v.memtables), func(m *memtable) bool { return m == b.memtable })
+	c.publishView(v)
 }

@@ -65,6 +65,8 @@ type Store struct {
 	tableCache *table.Cache
 	versions   versionCache
 	isReadOnly bool
+	// temporaryDirectory takes the tables that a read-only Store builds.
+	temporaryDirectory string
 	// chunkLists maps a collection to its ChunkList, once a chunk of it was read.
 	chunkLists sync.Map
 
@@ -78,10 +80,11 @@ type Store struct {
 // NewStore returns a Store with the default limits.
 func NewStore(backend kv.Store) *Store { return NewStoreWithLimits(backend, DefaultLimits()) }
 
-// NewReadOnlyStore is NewStore for a backend that takes no write. It keeps the log that no run covers in memtables.
-func NewReadOnlyStore(backend kv.Store) *Store {
+// NewReadOnlyStore is NewStore for a backend that takes no write. The runs that opening a collection
+// must build go to files without a name on the volume of temporaryDirectory.
+func NewReadOnlyStore(backend kv.Store, temporaryDirectory string) *Store {
 	s := NewStore(backend)
-	s.isReadOnly = true
+	s.isReadOnly, s.temporaryDirectory = true, temporaryDirectory
 	return s
 }
 

@@ -33,7 +33,7 @@ func TestVerifyFilesFindsDamagedChunkFile(t *testing.T) {
 // A backup accepts damage to dropped bundles, and to the unsynced end of the value log. An earlier backup has synced what it holds.
 func TestDamageThatVerifyFilesAcceptsLosesNoSyncedBlock(t *testing.T) {
 	const firstKeptHeight, syncedHeight, lastHeight = 20, 30, 33
-	backend := memorykv.New()
+	backend, temporaryDirectory := memorykv.New(), t.TempDir()
 	store := NewStoreWithLimits(backend, tinyLimits)
 	for height := uint64(1); height <= lastHeight; height++ {
 		require.NoError(t, modelBatch{height, true}.writeBatch(store, int(height)))
@@ -51,7 +51,7 @@ func TestDamageThatVerifyFilesAcceptsLosesNoSyncedBlock(t *testing.T) {
 					continue
 				}
 				acceptedCount++
-				reopened := NewReadOnlyStore(damaged)
+				reopened := NewReadOnlyStore(damaged, temporaryDirectory)
 				for height := uint64(1); height <= syncedHeight; height++ {
 					_, hasBlock, blockError := reopened.GetBlock(testCollection, height)
 					_, hasBundle, bundleError := reopened.GetBundle(testCollection, height)
