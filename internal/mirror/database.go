@@ -90,9 +90,10 @@ type statementKey struct {
 func OpenDatabase(ctx context.Context, location string) (d *Database, err error) {
 	d = &Database{statements: map[statementKey]*sql.Stmt{}}
 	var definitions []string
+	tableCheck := selectFromEachTable
 	switch scheme, _, isURL := strings.Cut(location, "://"); {
 	case scheme == "postgres" && isURL, scheme == "postgresql" && isURL:
-		definitions = listPostgreSQLDefinitions()
+		definitions, tableCheck = listPostgreSQLDefinitions(), selectSchema+tableCheck
 		err = d.openPostgreSQL(ctx, location)
 	case isURL:
 		err = fmt.Errorf("the scheme %.16q is unknown, expected a postgres:// URL or the path of an SQLite file", scheme)
@@ -106,7 +107,7 @@ func OpenDatabase(ctx context.Context, location string) (d *Database, err error)
 		return nil, err
 	}
 	d.connections.SetMaxOpenConns(1)
-	if _, err := d.connections.ExecContext(ctx, selectFromEachTable); err == nil {
+	if _, err := d.connections.ExecContext(ctx, tableCheck); err == nil {
 		return d, nil
 	}
 	for _, statements := range definitions {

@@ -98,6 +98,10 @@ func TestMirrorInUnusualEnvironments(t *testing.T) {
 		s.startMirror(t, location, "--until", position).WaitForSuccess()
 		requireTableCount("mirror", 0)
 		requireTableCount("public", 6)
+		// The role other now has the tables of v0.3.0, and can read the one that only the mirror in public has.
+		require.Value(database.Exec("DROP TABLE other.cordon_event_keys; GRANT SELECT ON ALL TABLES IN SCHEMA public TO other"))
+		s.startMirror(t, strings.Replace(location, "mirror@", "other@", 1), "--until", position).WaitForSuccess()
+		requireTableCount("other", 6)
 	})
 	t.Run("reset in progress", func(t *testing.T) {
 		location, database := startDatabase(t, "sqlite")
