@@ -22,7 +22,14 @@ Models noted these while they tested or changed the code after v0.3.0. Unless an
 
 ## Members and operations
 
-- A rebuilt executor needs a tagged block in each dependent that cannot read, so a partner's outage may keep it unready.
+- A dependent with two omitted members lets an approver erase. If it then adds a third, they may read the erased position until a split commits.
+- A member that is added to a dependent after a split may see which members the foreign dependency has omitted.
+- Beside a dependent with a split, the backup of a rebuilt executor may not restore with a slightly older one of the orderers.
+- Seen once: a `chunks` file of 0 bytes passes a backup's verification. After a backup by v0.3.0 of a later node, `backup verify` calls its report damaged or outdated.
+- Seen once: `collection upgrade --check` does not say that the approval closes an abandoned collection.
+- Seen once: with a directory and key backups from before `accept`, a plan said that nothing is lost, and a lost executor then refused its update.
+- If an idle node cannot create its probe's file on a full disk, it may not probe until it restarts.
+- Seen: rebuilt executors were not ready after 30 s beside a collection that a partner had not started. They need a checkpoint or a tagged block of each dependent, so a partner's outage may have that effect too.
 - A removed member's orderers may count as witnesses for a standby that is still in the old epoch.
 - Seen once: a shared collection stalled after a partner had lost a published replacement and replaced another orderer, while its `apply` reported a working node.
 - Seen once: `apply` reported a working executor whose syncs took 3 s. After a start, an executor can be ready for 5 s before it checks its links to its peers.
