@@ -243,3 +243,21 @@ func TestRestoreOfClosedSourceNeedsAnAcceptedLoss(t *testing.T) {
 		}
 	}
 }
+
+// Over f retired keys of the first seat could commit no block after a restart either.
+func TestRestoreRestartsNoCollectionThatCanNeverStart(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.runSteps("ac", c.proposePair, c.sign)
+	c.acceptAndAbandonPair()
+	input := restoreInput{modifyReport: func(role ledger.Role, report *wire.CollectionReport) bool {
+		if role == ledger.RoleOrderer && report.Name == "a+c" {
+			report.RequiredHeights, report.PendingHeights = []uint64{0}, []uint64{0}
+		}
+		return true
+	}}
+	c.replaceOrderers(allOrderers[0])
+	c.requireRestoreLine(input, "a+c", "this company's copy is closed after position 0")
+	c.replaceOrderers(allOrderers[1])
+	c.requireRestoreLine(input, "a+c", "which precedes its closure. It may not answer again")
+}

@@ -17,7 +17,7 @@ const maxUnanimousMemberCount = 3
 func PlanClosures(directory *ledger.Directory, plans []*Plan) error {
 	quorumSize := 2*directory.OrdererFaults + 1
 	for _, p := range plans {
-		if p.Tip.HasOneSeat() {
+		if p.Tip.HasOneSeat() || !p.NeedsRestart && p.isUnstartable(directory) {
 			continue
 		}
 		// NeedsRestart is set if an unfinished restore has already ended the voters' epoch.
@@ -43,6 +43,13 @@ func PlanClosures(directory *ledger.Directory, plans []*Plan) error {
 		}
 	}
 	return nil
+}
+
+// isUnstartable reports whether no report has a block of the collection, and its first seat can commit none.
+// A restart would keep that seat, and the nodes would then wait for the collection because it has a block.
+func (p *Plan) isUnstartable(directory *ledger.Directory) bool {
+	hasBlock := max(p.orderers.getMaxHeight(), p.executors.getMaxHeight()) >= p.Collection.GetFirstHeight()
+	return !hasBlock && len(p.orderers) > 0 && directory.IsUnstartable(p.Collection, p.orderers[0].node.Cluster().Company)
 }
 
 // findSeatSource returns the longest store of an orderer whose own cluster has the seat, or nil.
