@@ -144,7 +144,11 @@ func newInviteCommand() *cobra.Command {
 func newJoinCommand() *cobra.Command {
 	var options company.JoinOptions
 	var senders []string
+	var isAbandoned bool
 	command := newDirectoryCommand("join", "Accept a collection to which its members add this company", func(directory *company.Directory) (string, error) {
+		if isAbandoned {
+			return "Deleted the key. Next: cordon company update", directory.AbandonAddition(options.Collection)
+		}
 		if len(options.ExportPaths) == 0 {
 			return "Stored the key. The members can now update their nodes.", directory.JoinCollection(options, senders)
 		}
@@ -152,7 +156,10 @@ func newJoinCommand() *cobra.Command {
 	})
 	addJoinFlags(command, &options, "one of each shard, from any member; without them, only the key is stored")
 	command.Flags().StringSliceVar(&senders, "from", nil, "the `members` whose invitations must agree, including the sender of the key")
-	command.MarkFlagsOneRequired("from")
+	command.Flags().BoolVar(&isAbandoned, "abandon", false, "delete the stored key, after which this company cannot join, and keeps no versions for the collection")
+	command.MarkFlagsOneRequired("from", "abandon")
+	command.MarkFlagsMutuallyExclusive("from", "abandon")
+	command.MarkFlagsMutuallyExclusive("exports", "abandon")
 	return command
 }
 

@@ -116,6 +116,9 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 				superset.pruner.readers = slices.Insert(superset.pruner.readers, len(superset.pruner.readers)-1, p)
 			}
 		}
+		if p.worker.collection.MayLackVersionHold() {
+			p.pruner.unfinishedAdditions = config.UnfinishedAdditions
+		}
 	}
 	return e, nil
 }

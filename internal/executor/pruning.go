@@ -29,6 +29,8 @@ const (
 type pruner struct {
 	// readers holds the dependents, and last the pipeline itself. waiters are the pipelines that wait for this one as a reader.
 	readers, waiters []*pipeline
+	// unfinishedAdditions names the collections that the company has yet to join, and that may read any version.
+	unfinishedAdditions []string
 	// siblingCheckpoints holds, by shard, the stable checkpoints that the company's other clusters have proved.
 	siblingCheckpoints map[int]ledger.Checkpoint
 	// baseCheckCount is the number of calls of checkReadersOfBase that wait for siblingCheckpoints.
@@ -76,6 +78,13 @@ func (p *pipeline) advancePruning() {
 	s, certified := &p.pruner, p.progress.schedule.GetCertified()
 	if certified.GetBase() == nil || s.hasJob || s.pauseTimer.IsRunning() || p.replica.IsFetching() || !p.hasGenesis {
 		return
+	}
+	if len(s.unfinishedAdditions) > 0 {
+		// Only the release of a fetched base remains, which deletes no version.
+		if !p.lacksNeededHistory() {
+			return
+		}
+		certified = p.worker.getBase()
 	}
 	if s.target == nil || certified.Height > s.target.Height && s.isObsolete(certified) {
 		if height := p.worker.getBase().GetHeight(); certified.Height < height || certified.Height == height && !p.lacksNeededHistory() {
@@ -398,6 +407,9 @@ func (p *pipeline) lacksNeededHistory() bool {
 // listPruningBlockers returns CollectionStatus.RetentionBlockers.
 func (p *pipeline) listPruningBlockers() (names []string) {
 	s := &p.pruner
+	if certified := p.progress.schedule.GetCertified(); len(s.unfinishedAdditions) > 0 && certified.GetBase() != nil && !p.lacksNeededHistory() {
+		return []string{fmt.Sprintf(`the unfinished addition to %q; run "cordon collection join" with --exports or --abandon, and update the nodes`, s.unfinishedAdditions)}
+	}
 	if s.isDeferred {
 		return []string{"the export for an added member"}
 	}

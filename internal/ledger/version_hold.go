@@ -43,3 +43,9 @@ func checkVersionHold(header, parent *Header) error {
 	}
 	return nil
 }
+
+// MayLackVersionHold reports whether other members can read the collection in a dependent that the company has yet to join, with no
+// hold in its log. A closure or a removal silences their requests. Fewer than MinOmittingQuorum of them commit no read without the company.
+func (c *Collection) MayLackVersionHold() bool {
+	return len(c.ListMembershipChanges()) > 0 && len(c.ListMembers()) > MinOmittingQuorum
+}

@@ -1853,6 +1853,8 @@ type NodeConfig struct {
 	// The company's approved format when it wrote the node's bundle, if that is above 3. Version 0.3.0 would
 	// ignore Descriptor.later_format_version, but it refuses a file with this field.
 	RequiredFormat uint32 `protobuf:"varint,51,opt,name=required_format,json=requiredFormat,proto3" json:"required_format,omitempty"`
+	// Executors only, from the company's approval of format 4. The names of the collections that the company has yet to join.
+	UnfinishedAdditions []string `protobuf:"bytes,52,rep,name=unfinished_additions,json=unfinishedAdditions,proto3" json:"unfinished_additions,omitempty"`
 	// Only in the file: the SHA-256 of a NodeConfig with just directory, signing_seed, release_share, update_secret
 	// and the collection_secrets of format 1 with a key epoch above zero.
 	Checksum      []byte `protobuf:"bytes,50,opt,name=checksum,proto3" json:"checksum,omitempty"`
@@ -2049,6 +2051,13 @@ func (x *NodeConfig) GetRequiredFormat() uint32 {
 		return x.RequiredFormat
 	}
 	return 0
+}
+
+func (x *NodeConfig) GetUnfinishedAdditions() []string {
+	if x != nil {
+		return x.UnfinishedAdditions
+	}
+	return nil
 }
 
 func (x *NodeConfig) GetChecksum() []byte {
@@ -3141,7 +3150,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\amac_key\x18\x02 \x01(\fR\x06macKey\x12\x16\n" +
 	"\x06scalar\x18\x03 \x01(\fR\x06scalar\x12+\n" +
 	"\x11verification_keys\x18\x04 \x03(\fR\x10verificationKeys\x12\"\n" +
-	"\rmac_key_check\x18\x05 \x01(\fR\vmacKeyCheck\"\x92\b\n" +
+	"\rmac_key_check\x18\x05 \x01(\fR\vmacKeyCheck\"\xc5\b\n" +
 	"\n" +
 	"NodeConfig\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
@@ -3167,7 +3176,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x11client_suspension\x18) \x01(\v2\x1b.cordon.v1.ClientSuspensionR\x10clientSuspension\x12(\n" +
 	"\x10recovery_time_ns\x18  \x01(\x03R\x0erecoveryTimeNs\x12%\n" +
 	"\x0eescrow_secrets\x18! \x03(\fR\rescrowSecrets\x12'\n" +
-	"\x0frequired_format\x183 \x01(\rR\x0erequiredFormat\x12\x1a\n" +
+	"\x0frequired_format\x183 \x01(\rR\x0erequiredFormat\x121\n" +
+	"\x14unfinished_additions\x184 \x03(\tR\x13unfinishedAdditions\x12\x1a\n" +
 	"\bchecksum\x182 \x01(\fR\bchecksum\"\xcf\x02\n" +
 	"\fReshareState\x12%\n" +
 	"\x0erequest_digest\x18\x01 \x01(\fR\rrequestDigest\x12)\n" +

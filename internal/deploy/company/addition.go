@@ -150,8 +150,14 @@ func (d *Directory) JoinCollection(options JoinOptions, senders []string) error 
 	if slices.ContainsFunc(d.state.Spec.Collections, func(c provision.Collection) bool { return c.Name == name }) {
 		return fmt.Errorf("the consortium file lists %q as a member of collection %q; it must list only the members that created it", d.getName(), name)
 	}
-	if err := cmp.Or(d.refreshPeers(options.ExchangeDirectory), d.storeJoinKeys(options, senders)); err != nil || len(options.ExportPaths) == 0 {
+	if err := cmp.Or(d.refreshPeers(options.ExchangeDirectory), d.storeJoinKeys(options, senders)); err != nil {
 		return err
+	}
+	if len(options.ExportPaths) == 0 {
+		if slices.ContainsFunc(member.Directory.Collections, (*ledger.Collection).MayLackVersionHold) && member.GetApprovedFormat().GetRules().HasVersionHolds {
+			d.warnings = append(d.warnings, fmt.Sprintf("update this company's nodes before the members update theirs, so that they keep the versions that %q may read", name))
+		}
+		return nil
 	}
 	invitation, err := d.readInvitations(options, senders)
 	if err != nil {
@@ -180,6 +186,15 @@ func (d *Directory) JoinCollection(options JoinOptions, senders []string) error 
 		return err
 	}
 	return d.PublishManifest(options.ExchangeDirectory)
+}
+
+// AbandonAddition deletes the keys that JoinCollection has stored for the named collection. From the next update, the executors keep no versions for it.
+func (d *Directory) AbandonAddition(name string) error {
+	if len(d.state.JoinKeys[name]) == 0 {
+		return fmt.Errorf("company %q has no unfinished addition to collection %.80q", d.getName(), name)
+	}
+	delete(d.state.JoinKeys, name)
+	return d.saveState()
 }
 
 func (d *Directory) storeJoinKeys(options JoinOptions, senders []string) error {

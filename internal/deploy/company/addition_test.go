@@ -2,11 +2,13 @@ package company
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // A member can sign any invitation. The new member accepts none that another member contradicts.
@@ -34,4 +36,31 @@ func TestContradictingInvitationsAreRefused(t *testing.T) {
 		return writeJSON(filepath.Join(c.exchange, name), m, 0o644)
 	})
 	c.requireError(c.runStep("c", joinCollection), `invitations of "a" and "b" differ`)
+}
+
+func TestExecutorsKnowUnfinishedAdditionUntilItIsAbandoned(t *testing.T) {
+	t.Parallel()
+	// Version 0.3.0 refuses an update with an unknown field.
+	for format, expected := range map[ledger.Format][]string{ledger.Format3: nil, ledger.Format4: {"b+c"}} {
+		c := startFormat2Ceremony(t)
+		requireAdditions := func(output string, expected []string) {
+			t.Helper()
+			c.updateNodes(output, firstExecutor)
+			if actual := c.readConfig(firstExecutor).UnfinishedAdditions; !slices.Equal(actual, expected) {
+				t.Errorf("update %q in format %d has the unfinished additions %q, expected %q", output, format, actual, expected)
+			}
+		}
+		abandonAddition := func(d *Directory) error { return d.AbandonAddition("b+c") }
+		c.runSteps("a", approveWithoutStates(format), func(d *Directory) error {
+			// A directory from a backup can have the key of a collection that the company has joined.
+			d.state.JoinKeys = map[string][]*wire.CollectionSecret{"b+c": {{KeyEpoch: 1}}, "all": {{KeyEpoch: 1}}}
+			return d.saveState()
+		})
+		requireAdditions("open", nil)
+		c.requireNoError(c.closeCollection("all"))
+		requireAdditions("closed", expected)
+		c.runSteps("a", abandonAddition)
+		c.requireError(c.runStep("a", abandonAddition), "no unfinished addition")
+		requireAdditions("abandoned", nil)
+	}
 }

@@ -328,5 +328,6 @@ func (d *Directory) join() (*provision.Member, error) {
 			agreements = append(agreements, agreement)
 		}
 	}
+	d.company.AddingCollections = slices.Sorted(maps.Keys(d.state.JoinKeys))
 	return d.company.Join(d.env, manifests, agreements)
 }

@@ -161,7 +161,8 @@ func (d *Directory) ListNextSteps() (steps []string, _ error) {
 	addStep(len(unclosed) > 0, `the abandoned collections %q are open, which can stop erasures; to close those that the consortium file lists, `+
 		`pass it to "cordon collection propose --config"`, unclosed)
 	joining := slices.Sorted(maps.Keys(d.state.JoinKeys))
-	addStep(len(joining) > 0, `once the members of %q have sent their invitations and exports, run "cordon collection join --exports"`, joining)
+	addStep(len(joining) > 0, `once the members of %q have sent their invitations and exports, run "cordon collection join --exports"; `+
+		"if they have canceled the addition, pass --abandon instead", joining)
 	addStep(d.hasSuspendedClients(), `repeat the revocations and purges that the restore may have lost, and then run "cordon company resume-clients"`)
 	digest, err := d.computeIssuedDigest()
 	hasChange := d.state.IssuedDigest != nil && !slices.Equal(digest, d.state.IssuedDigest) || d.state.RevisionGap > 0 ||
@@ -195,6 +196,7 @@ func (d *Directory) computeIssuedDigest() ([]byte, error) {
 		return nil, err
 	}
 	content := &wire.NodeConfig{Node: uint32(ledger.ClusterID{Company: member.GetID()}.Orderer(0)), Directory: member.EncodeOrdererDirectory()}
+	content.UnfinishedAdditions = member.ListUnfinishedAdditions()
 	err = d.addRevokedCertificates(content)
 	digest := sha256.Sum256(wire.Encode(content))
 	return digest[:], err

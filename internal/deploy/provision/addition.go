@@ -21,6 +21,18 @@ func FindLastAddition(collection *ledger.Collection) (last *ledger.Approval) {
 	return last
 }
 
+// ListUnfinishedAdditions returns wire.NodeConfig.UnfinishedAdditions. It is empty without an approved removal or closure, since
+// the logs' holds then suffice, and before the approval of format 4, since v0.3.0 refuses an update with that field.
+func (m *Member) ListUnfinishedAdditions() []string {
+	hasChange := func(collection *ledger.Collection) bool { return len(collection.ListMembershipChanges()) > 0 }
+	if !m.GetApprovedFormat().GetRules().HasVersionHolds || !slices.ContainsFunc(m.Directory.Collections, hasChange) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(m.AddingCollections), func(name string) bool {
+		return m.Directory.FindCollection(m.Parameters.ComputeCollectionID(name)) != nil
+	})
+}
+
 // BuildAddition returns the change that adds the company with manifest to collection. Every member computes the same one.
 func (m *Member) BuildAddition(collection *ledger.Collection, manifest *wire.Company) (*ledger.Addition, error) {
 	company, members, last := ledger.CompanyID(manifest.Id), m.ListRemainingMembers(collection), FindLastMembershipChange(collection)

@@ -32,6 +32,8 @@ type Company struct {
 	RefusedKeyCount uint32
 	// ReleaseKeys is wire.Directory.ReleaseKeys.
 	ReleaseKeys []*wire.ReleaseKeyCertificate
+	// AddingCollections names the collections whose members have started to add the company.
+	AddingCollections []string
 }
 
 // ClusterSecrets are the private counterparts of a wire.ClusterKeys.

@@ -58,7 +58,7 @@ func (m *Member) BuildNodeConfig(env Environment, node ledger.NodeID, getAddress
 		nodeConfig.Directory.Approvals = m.listFormatApprovals()
 	}
 	if node.Role() == ledger.RoleExecutor {
-		nodeConfig.ReleaseShare = secrets.ReleaseShares[node.Index()]
+		nodeConfig.ReleaseShare, nodeConfig.UnfinishedAdditions = secrets.ReleaseShares[node.Index()], m.ListUnfinishedAdditions()
 		if nodeConfig.CollectionSecrets, err = m.DealCollectionKeys(node); err != nil {
 			return nil, err
 		}

@@ -54,6 +54,7 @@ func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate, approvals []
 		return nil, errors.New("it follows an update from \"cordon company restore\" that this node lacks; apply that first, or replace the node")
 	}
 	merged.Revision, merged.Directory, merged.Tls = changes.Revision, changes.Directory, cmp.Or(changes.Tls, merged.Tls)
+	merged.UnfinishedAdditions = changes.UnfinishedAdditions
 	// A recovered or restored company directory lacks some revocations, so the node keeps its own.
 	revoked, err := transport.ParseFingerprints(slices.Concat(merged.RevokedCertificates, changes.RevokedCertificates))
 	if err != nil {
