@@ -40,9 +40,15 @@ func (d *Directory) hasSuspendedClients() bool {
 }
 
 // ResumeClients makes the next update admit the clients from before a restore again. The operator thereby confirms that the
-// directory has every revocation. It also lifts a suspension of which the directory, as an older copy, knows nothing.
+// directory has every revocation. It also lifts a suspension of which the directory, as a recovered copy, knows nothing.
 func (d *Directory) ResumeClients() error {
-	d.state.ClientSuspension = &wire.ClientSuspension{LastIssueSeconds: max(d.env.Now.Unix(), d.state.ClientSuspension.GetLastIssueSeconds()), IsLifted: true}
+	// Orderers of v0.3.0 refuse even a lifted suspension. A copy that lacks one also lacks the revision of its restore, and so needs a recovery.
+	if d.state.ClientSuspension == nil && d.state.RecoveryTimeNs > 0 {
+		d.warnings = append(d.warnings, "an orderer with version 0.3.0 or earlier needs this program before the next update")
+	}
+	if d.state.ClientSuspension != nil || d.state.RecoveryTimeNs > 0 {
+		d.state.ClientSuspension = &wire.ClientSuspension{LastIssueSeconds: max(d.env.Now.Unix(), d.state.ClientSuspension.GetLastIssueSeconds()), IsLifted: true}
+	}
 	if err := d.saveState(); err != nil {
 		return err
 	}

@@ -136,3 +136,23 @@ func TestRestoreFromHardLinkedBackupSuspendsClients(t *testing.T) {
 	c.restoreOrderer("copy", c.readConfig(firstOrderer))
 	c.requireSuspension("copy", true)
 }
+
+// Orderers of v0.3.0 refuse an update with the field, but only it lifts a suspension that the directory's backup lacks.
+func TestResumeClientsLiftsUnknownSuspensionOnlyAfterRecovery(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	resumeAndUpdate := func(output string) *wire.ClientSuspension {
+		c.runSteps("a", (*Directory).ResumeClients)
+		c.updateNodes(output)
+		return require.Value(config.LoadNodeUpdate(filepath.Join(c.root, output, firstOrderer))).Config.ClientSuspension
+	}
+	restore := c.backUpDirectory()
+	if suspension := resumeAndUpdate("advance"); suspension != nil {
+		t.Errorf("the update has the suspension %v, expected none", suspension)
+	}
+	restore()
+	c.requireNoError(c.recoverFromNodes(allOrderers...))
+	if suspension := resumeAndUpdate("recovered"); !suspension.GetIsLifted() {
+		t.Errorf("the update has the suspension %v, expected a lifted one", suspension)
+	}
+}
