@@ -24,6 +24,7 @@ const maxRecoveryCount = 16
 // RecoverState brings a directory that was restored from an old backup to the revision of the orderers with the
 // configurations at configPaths, and returns that. It takes their collections, approvals, public keys and peers' addresses.
 // If configPaths also has those of filters with a later revision, it takes that revision and its public keys instead.
+// If the orderers are behind the directory and another node is ahead of it, its own state takes the place of theirs.
 // lostConfigs are further configurations, from the key backups of lost machines.
 func (d *Directory) RecoverState(configPaths []string, lostConfigs ...*wire.NodeConfig) (revision uint64, err error) {
 	files, err := d.readConfigFiles(configPaths, lostConfigs)

@@ -9,6 +9,7 @@ import (
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -143,6 +144,9 @@ func selectLatestAgreedConfig(orderers []configFile, faultBound int) (*wire.Node
 func (d *Directory) selectAgreedSource(files []configFile) (*wire.NodeConfig, error) {
 	filters := selectRole(files, ledger.RoleFilter)
 	source, err := selectLatestAgreedConfig(selectRole(files, ledger.RoleOrderer), d.company.Parameters.OrdererFaults)
+	if err == nil && d.isBetweenOrderersAndLostUpdate(source, files) {
+		source, err = d.buildOwnSource(ledger.NodeID(source.Node))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -155,6 +159,37 @@ func (d *Directory) selectAgreedSource(files []configFile) (*wire.NodeConfig, er
 	}
 	d.replaceOwnManifest(source, filter)
 	return source, nil
+}
+
+// isBetweenOrderersAndLostUpdate reports whether the orderers with source have skipped this directory's last update, as in
+// a key rotation, while another node has a later one. The directory must have issued the revision of each orderer that
+// is not ahead of it, and every key, since a recovery erases the keys that it takes for issued.
+func (d *Directory) isBetweenOrderersAndLostUpdate(source *wire.NodeConfig, files []configFile) bool {
+	latestRevision := uint64(0)
+	for _, revision := range d.state.LaterRevisions {
+		latestRevision = max(latestRevision, revision)
+	}
+	for _, file := range files {
+		node := ledger.NodeID(file.Node)
+		if node.Role() == ledger.RoleOrderer && transport.HasOtherRevisionTag(file.Tls.GetCertificate(), node, file.Revision, d.state.RevisionTags) {
+			return false
+		}
+		latestRevision = max(latestRevision, file.Revision)
+	}
+	return source.Revision < d.state.Revision && latestRevision > d.state.Revision+d.state.RevisionGap && !d.hasUnissuedCollections()
+}
+
+// buildOwnSource returns the revision and directory that orderer would have after an update with this directory's state.
+func (d *Directory) buildOwnSource(orderer ledger.NodeID) (*wire.NodeConfig, error) {
+	member, err := d.join()
+	if err != nil {
+		return nil, err
+	}
+	nodeConfig, err := member.BuildNodeConfig(d.env, orderer, d.findOrdererAddress)
+	if err != nil {
+		return nil, err
+	}
+	return &wire.NodeConfig{Node: nodeConfig.Node, Revision: d.state.Revision, Directory: proto.CloneOf(nodeConfig.Directory)}, nil
 }
 
 // adoptExecutorManifest gives source a later revision with another manifest, if g+1 executors of one cluster agree on both.
