@@ -195,3 +195,41 @@ func TestKnownBugOldRelayPreventsRefundAfterDeparture(t *testing.T) {
 		require.ExpectFailure(s.t, err, "closed by a minority")
 	})
 }
+
+func TestRetryOfSettledShipmentPreventsNoRefundOfReusedName(t *testing.T) {
+	t.Parallel()
+	runSupplyChain(t, ledger.CurrentFormat, 0, func(s *supplyChain) {
+		s.rejectLots()
+		s.callSource("produce", "bad")
+		shipment := Transaction{Collection: sourceName, IdempotencyKey: "first", Operations: []Operation{Call("lots", "ship", map[string]any{"lot": "bad", "channel": "resale"})}}
+		submitShipment := func(isRetry bool) {
+			receipt := require.Value(s.companyClients[signerID].Submit(s.newContext(time.Minute), shipment))
+			if receipt.reply.IsReplayed() != isRetry {
+				s.t.Errorf("IsReplayed is %t, expected %t", !isRetry, isRetry)
+			}
+			s.requireDelivery(receipt, MessageRejected, nil)
+		}
+		submitShipment(false)
+		later := s.callSource("ship", "bad")
+		submitShipment(true)
+		s.removeSigner(destinationName)
+		s.closeCollection(destinationName, signerID)
+		s.requireDelivery(later, MessageRejected, nil)
+	})
+}
+
+// A delivery reserves two keys, and a refund needs two more.
+func TestKnownBugHandlerAtTheKeyLimitPreventsRefundAfterDeparture(t *testing.T) {
+	t.Parallel()
+	runSupplyChain(t, ledger.CurrentFormat, 0, func(s *supplyChain) {
+		s.rejectLots()
+		wideHeader := settleKeysHeader + `write("held/pack%d" % index) for index in range(2045)] + [`
+		s.installContract(sourceName, strings.Replace(s.lotsSource, settleKeysHeader, wideHeader, 1)+s.lines[sourceName])
+		s.requireDelivery(s.shipLot("bad"), MessageRejected, nil)
+		shipment := s.shipLot("lot")
+		s.removeSigner(destinationName)
+		s.closeCollection(destinationName, signerID)
+		_, err := s.deliverLot(shipment, time.Minute)
+		require.ExpectFailure(s.t, err, "more than 2048 distinct keys")
+	})
+}

@@ -95,7 +95,7 @@ func (e *DeliveryError) Unwrap() error { return e.Cause }
 // NeedsOperator reports whether a closure blocks the message, so that repeating the delivery does not complete it.
 func (e *DeliveryError) NeedsOperator() bool {
 	return errors.Is(e.Cause, ErrMinorityClosure) || errors.Is(e.Cause, ErrRefundNeedsUpgrade) || errors.Is(e.Cause, ErrVerdictNeedsPartner) ||
-		errors.Is(e.Cause, ErrRouteInDoubt)
+		errors.Is(e.Cause, ErrRouteInDoubt) || errors.Is(e.Cause, ErrFollowUpInDoubt)
 }
 
 // SubmitAndDeliver is Submit followed by DeliverMessages. It returns the receipt with a *DeliveryError too.
@@ -123,10 +123,10 @@ func (c *Client) DeliverMessages(ctx context.Context, receipt *Receipt) ([]Messa
 	if len(messages) == 0 {
 		return nil, nil
 	}
-	failures := make([]error, len(messages))
+	failures, isRetry := make([]error, len(messages)), receipt.reply == nil || receipt.reply.IsReplayed()
 	var group sync.WaitGroup
 	for index, message := range messages {
-		group.Go(func() { messages[index], failures[index] = c.DeliverMessage(ctx, message) })
+		group.Go(func() { messages[index], failures[index] = c.deliverMessage(ctx, message, isRetry) })
 	}
 	group.Wait()
 	return messages, cmp.Or(failures...)
@@ -134,7 +134,11 @@ func (c *Client) DeliverMessages(ctx context.Context, receipt *Receipt) ([]Messa
 
 // DeliverMessage is DeliverMessages for one message that a Client has returned, such as an open one.
 func (c *Client) DeliverMessage(ctx context.Context, message Message) (Message, error) {
-	t := &transfer{Message: message, owner: c.getProfileClient(), contractsNotBefore: time.Now()}
+	return c.deliverMessage(ctx, message, true)
+}
+
+func (c *Client) deliverMessage(ctx context.Context, message Message, mayBeSettled bool) (Message, error) {
+	t := &transfer{Message: message, owner: c.getProfileClient(), contractsNotBefore: time.Now(), mayBeSettled: mayBeSettled}
 	t.Status = MessagePending
 	err := t.complete(ctx)
 	if errors.Is(err, errDeliveryDenied) {

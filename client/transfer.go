@@ -40,6 +40,8 @@ type transfer struct {
 	contractsNotBefore time.Time
 	// deliveredReason is the reason of the rejection in the first delivery that showed one.
 	deliveredReason string
+	// mayBeSettled is set until a retry has seen the message open.
+	mayBeSettled bool
 }
 
 func (t *transfer) complete(ctx context.Context) error {
@@ -91,7 +93,7 @@ func (t *transfer) carryAttestations(ctx context.Context) error {
 	if departure != nil {
 		return t.refundAfterDeparture(ctx, source, departure)
 	}
-	sent, err := c.readMessageRecord(ctx, source.target, source.BuildOutboxKey(t.Name))
+	sent, err := t.readSentRecord(ctx, source)
 	if err != nil {
 		return err
 	}
@@ -124,6 +126,20 @@ func (t *transfer) carryAttestations(ctx context.Context) error {
 		t.setFinalStatus(received.record)
 	}
 	return nil
+}
+
+// readSentRecord returns the record of source with the message's name. A request for an attestation would mark a later
+// message with that name, which no departure could then refund, so a retry compares the ID first.
+func (t *transfer) readSentRecord(ctx context.Context, source installedEnd) (attestedRecord, error) {
+	key := source.BuildOutboxKey(t.Name)
+	if t.mayBeSettled && source.target.getFormat().GetRules().RefundsAfterDeparture {
+		record, err := t.owner.scanMessageRecord(ctx, source.target, key)
+		if err != nil || !bytes.Equal(record.Id, t.getID()) {
+			return attestedRecord{record: record}, err
+		}
+		t.mayBeSettled = false
+	}
+	return t.owner.readMessageRecord(ctx, source.target, key)
 }
 
 func (t *transfer) deliverToDestination(ctx context.Context, source, destination installedEnd, sent attestedRecord) error {

@@ -292,3 +292,51 @@ func TestVerdictOfFollowUpSendsOnlyOnItsChannel(t *testing.T) {
 func (c *channelEnd) getInstalledSource() string {
 	return string(c.systemRecords[string(buildSourceKey(getInstalledDigest(c.env.Registry.manifest.Contracts[0])))])
 }
+
+// The handler reads a record, which differs in its second run. Only clients check for that.
+func TestKnownBugModifiedClientSendsGoodsOfRestoredCopyTwice(t *testing.T) {
+	source, destination := newChannelEnds(t)
+	message := source.sendAmount(5)
+	for _, name := range []string{"name", "other"} {
+		for index, restored := range source.closeCopies() {
+			owner := uint32(index + 1)
+			restored.install("bank", strings.NewReplacer(
+				`def settle_keys(verdict): return [`, `def settle_keys(verdict): return [send("c", "name"), send("c", "other"), `,
+				`add(ctx, 0 if verdict["accepted"] else verdict["data"])`, `ctx.send("c", ctx.get("mode"), verdict["data"])`,
+			).Replace(bankSource)+restored.FormatDeclaration())
+			restored.setMode(name)
+			for _, signer := range []uint32{1, 2} {
+				requirePrefix(t, restored.forwardRejection(owner, signer, "name", message), "applied")
+			}
+			destination.deliver(restored.getMessageRecord(restored.BuildOutboxKey(name)), undecided, owner)
+		}
+		source.restartWithMembers(2)
+	}
+	var violation error
+	if balance := string(destination.records["falsebalance"].GetData()); balance != "5" {
+		violation = fmt.Errorf("the balance is %s after both runs", balance)
+	}
+	require.ExpectFailure(t, violation, "is 10")
+}
+
+// Only one copy has the last block before the closures, whose verdict sends an ordinary message. Only follow-ups time out.
+func TestKnownBugVerdictInFlightAtSeparateClosuresStrandsGoods(t *testing.T) {
+	source, destination := newChannelEnds(t)
+	source.installReturn(`ctx.send("c", "name", verdict["data"])`)
+	message := source.sendAmount(5)
+	source.deliver(message, rejected, 1)
+	ahead := source.closeCopies()[0]
+	ahead.env.RejectsMessages = false
+	ahead.deliver(message, rejected, 2)
+	ahead.env.RejectsMessages = true
+	sent := ahead.getMessageRecord(ahead.BuildOutboxKey("name"))
+	for range 3 {
+		destination.deliver(sent, undecided, 1)
+		destination.env.TimestampNs += int64(FollowUpTimeout)
+	}
+	var violation error
+	if destination.getMessageRecord(channel.BuildInboxKey(sent.Id)).Verdict == undecided {
+		violation = errors.New("the message waits for a signer whose copy lacks it")
+	}
+	require.ExpectFailure(t, violation, "waits for a signer")
+}

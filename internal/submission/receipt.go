@@ -35,6 +35,12 @@ type Receipt struct {
 // GetIdempotencyKey returns the key of the answered transaction. It is read-only.
 func (r *Receipt) GetIdempotencyKey() []byte { return r.transaction.IdempotencyKey }
 
+// IsReplayed reports whether r has the outcome of an earlier copy of the transaction.
+func (r *Receipt) IsReplayed() bool {
+	var reply wire.Reply
+	return reply.UnmarshalVTUnsafe(r.message.Replies[r.index]) != nil || reply.Position != r.Position
+}
+
 // GetMessage returns the message that carried r. It is read-only.
 func (r *Receipt) GetMessage() *wire.Receipts { return r.message }
 

@@ -34,7 +34,7 @@ the copies have no last version in common, and each sends on its own route. A mo
 Unless one company signs all of them, it applies that verdict to no closed copy, until a version keeps the goods. A copy that lacks the upgrade sends as before, so the goods arrive once.
 The pending approvals would not do: all of them can be in flight, and the copy that lacks the upgrade then sees none.
 
-It also stops a verdict if all copies have the upgrade, which no copy can tell. In a shared source, each batch of verdicts takes one more round trip.
+It also stops a verdict if all copies have the upgrade, which no copy can tell, unless [all versions send the same](comment-upgrade-strands-split-return.md). In a shared source, each batch of verdicts takes one more round trip.
 A first version saved that if the cached contract had a signer of all its channels. A model-written review showed that a running client then missed an upgrade that adds a channel (`TestClientWithOutdatedCacheChecksTheRouteOfAVerdict`).
 `TestClosedCopyAppliesNoVerdictWhoseRouteAnUpgradeHasChanged` shows the protection.
 
