@@ -115,3 +115,60 @@ func TestRefusalOfOnePeerMakesTransferSkipNoNeededVersion(t *testing.T) {
 	s.requireNoError(s.RunUntil(2*time.Minute, "the transfer", func() bool { return s.getStatus(restarted.ID, all).Height >= height }))
 	require.NoError(t, s.checkDependentResumes(dependent, restarted, honestPeer))
 }
+
+// The dependent reads just before it loses its access. Its last stable checkpoint precedes the step back of the clocks, and so has a
+// later timestamp than the base. See journal/bugs/irreplaceable-base/transfer-skips-needed-versions.md.
+func TestKnownBugFaultyPeerMakesTransferSkipVersionsAfterStepBack(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkReadAfterTransferBesideUnreadableDependent(t, 0))
+	require.ExpectFailure(t, checkReadAfterTransferBesideUnreadableDependent(t, -100*24*time.Hour), "has not executed the read")
+}
+
+// checkReadAfterTransferBesideUnreadableDependent is checkReadAfterTransferFromFaultyPeer for a dependent whose member is
+// removed from the collection after the pending read. The orderers' clocks then step by clockOffset. It returns an error
+// unless the restarted executor executes that read.
+func checkReadAfterTransferBesideUnreadableDependent(t *testing.T, clockOffset time.Duration) error {
+	s := newScenario(t, 0, sim.NewTopology(1, 0, 1, 0, "a+b+c", "a+c"))
+	all, dependent := s.FindCollection("a+b+c"), s.FindCollection("a+c")
+	restarted, honestPeer, faultyPeer := s.GetNode(firstCluster.Executor(0)), s.GetNode(firstCluster.Executor(1)), s.makeFaulty(firstCluster.Executor(2))
+	s.startNodes()
+	s.commitBlocks(all, 1)
+	s.passCheckpoints(dependent, 1)
+	s.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
+		return to.Role() == ledger.RoleExecutor && to.Cluster() == firstCluster && message.Collection == uint64(dependent.ID) && hasDelivery(message)
+	}
+	s.requireApplied(s.submitCopy(3, dependent, all))
+	readHeight := s.getCommittedTip(dependent).Height
+	s.commitBlocks(all, 2)
+	s.removeAllBut(all, 1, 2)
+	s.setOrdererClocks(clockOffset)
+	s.retainVersions(2*time.Second, 1, 2)
+	storedHeight := s.getStatus(restarted.ID, all).Height
+	restarted.Crash(sim.KillProcess)
+	// The probes cause the checkpoints that schedule and certify the bases.
+	s.requireNoError(s.RunUntil(20*time.Minute, "an overdue base", func() bool { return len(s.getStatus(honestPeer.ID, all).RetentionBlockers) > 0 }))
+	s.requireTrue(s.getStatus(honestPeer.ID, all).ErasedPosition == 0, "%s has installed a base", honestPeer.ID)
+
+	honestPeer.Crash(sim.KillProcess)
+	faultyPeer.setVariant(byzantine.Variant{Install: func(n *byzantine.Node) {
+		n.OnSend = func(_ ledger.NodeID, message *wire.Message) bool {
+			page := message.GetExecutor().GetRecordPage()
+			if message.Collection == uint64(all.ID) && page != nil && page.Request.LowestHeight <= storedHeight+1 {
+				page.Pruned, page.Fragments, page.Truncated = true, nil, false
+			}
+			return message.Collection != uint64(dependent.ID) || page != nil
+		}
+	}})
+	restarted.Restart()
+	height := s.getTip(all).Height
+	s.runFor(time.Minute)
+	honestPeer.Restart()
+	s.runUntil("the transfer beside the honest peer", func() bool { return s.getStatus(restarted.ID, all).Height >= height })
+	s.isDropped = nil
+	s.runFor(time.Minute)
+	s.requireTrue(s.getStatus(honestPeer.ID, dependent).Height >= readHeight, "%s has not executed the read", honestPeer.ID)
+	if status := s.getStatus(restarted.ID, dependent); status.Height < readHeight {
+		return fmt.Errorf("the restarted executor has not executed the read in block %d; its height is %d", readHeight, status.Height)
+	}
+	return nil
+}

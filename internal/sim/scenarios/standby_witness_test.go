@@ -1,11 +1,13 @@
 package scenarios
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/sim/simnet"
 )
@@ -90,19 +92,60 @@ func TestStandbyFollowsAPartnersChangeOfSeat(t *testing.T) {
 	})
 }
 
+// checkStandbyRead returns an error unless a's read of the dependency shared has a receipt within 20 s, while c writes to shared
+// five times per second. The read must see c's preceding write.
+func (s *scenario) checkStandbyRead(private, shared *ledger.Collection) error {
+	shard := private.Committee[0].Shard
+	write := s.submitAdd(3, shared, shard)
+	s.awaitReceipt(write)
+	s.runFor(2 * time.Second)
+	read := s.submitShardRead(1, private, shared, shard)
+	for step := 0; step < 100 && read.Receipt == nil; step++ {
+		s.submitAdd(3, shared, shard)
+		s.runFor(200 * time.Millisecond)
+	}
+	if read.Receipt == nil {
+		return errors.New("the read has no receipt after 20 s")
+	}
+	s.requireReadSeesWrite(read, write)
+	return nil
+}
+
+// See journal/bugs/stalled-reads/standby-stops-at-partners-seat-change.md.
+func TestKnownBugStandbyStopsAtSeatChangeWithClosingBlock(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, sim.NewTopology(2, 1, 0, 0, "a+b+c+d", "a"))
+	private, shared := s.startStandby()
+	s.dropFirstEpochEndFinalization(shared)
+	s.requireTrue(s.GetOperator(2).MoveSeat(shared, 1-shared.Committee[1].Shard), "b's seat has not moved")
+	s.runUntil("the next epoch", func() bool { return len(s.getCommittedTip(shared).SeatVersions) > 0 })
+	s.runUntil("the updates", s.GetOperator(2).IsIdle)
+	s.requireTrue(s.Counters["event/epoch end proved by a closing block"] > 0, "the epoch has ended without a closing block")
+	s.isDropped = nil
+	violation := s.checkStandbyRead(private, shared)
+	s.awaitReceipt(s.submitAdd(1, private, private.Committee[0].Shard)) // Only reads stall.
+	require.ExpectFailure(t, violation, "the read has no receipt")
+}
+
+// setRoundTripToPartners delays the messages between the orderers of reader and the partners' voters of shared.
+func (s *scenario) setRoundTripToPartners(reader ledger.ClusterID, shared *ledger.Collection, roundTrip time.Duration) {
+	delayed := simnet.Conditions{MinDelay: roundTrip / 2, MaxDelay: roundTrip / 2}
+	for _, partner := range shared.Committee[1:] {
+		for _, from := range s.Parameters.ListOrderers(partner) {
+			for _, to := range s.Parameters.ListOrderers(reader) {
+				s.Network.SetConditions(s.GetNode(from).Host, s.GetNode(to).Host, delayed)
+				s.Network.SetConditions(s.GetNode(to).Host, s.GetNode(from).Host, delayed)
+			}
+		}
+	}
+}
+
 // The answers of f+1 orderers of a partner take longer than a read stays fresh, unless they overlap.
 func TestStandbyReadsFromDistantPartners(t *testing.T) {
 	runSeed(t, 0, sim.NewTopology(2, 2, 0, 0, "a+b+c+d", "a"), func(s *scenario) {
 		private, shared := s.startStandby()
-		reader, delayed := private.Committee[0], simnet.Conditions{MinDelay: 200 * time.Millisecond, MaxDelay: 200 * time.Millisecond}
-		for _, partner := range shared.Committee[1:] {
-			for _, from := range s.Parameters.ListOrderers(partner) {
-				for _, to := range s.Parameters.ListOrderers(reader) {
-					s.Network.SetConditions(s.GetNode(from).Host, s.GetNode(to).Host, delayed)
-					s.Network.SetConditions(s.GetNode(to).Host, s.GetNode(from).Host, delayed)
-				}
-			}
-		}
+		reader := private.Committee[0]
+		s.setRoundTripToPartners(reader, shared, 400*time.Millisecond)
 		// The first answers overlap by chance, since the fetcher has yet to measure the round trip.
 		for range 4 {
 			write := s.submitAdd(3, shared, reader.Shard)
@@ -111,4 +154,20 @@ func TestStandbyReadsFromDistantPartners(t *testing.T) {
 			s.requireReadSeesWrite(s.submitShardRead(1, private, shared, reader.Shard), write)
 		}
 	})
+}
+
+// See journal/bugs/stalled-reads/standby-is-too-far-from-partners.md.
+func TestKnownBugStandbyReadsStallAtRoundTripAboveFreshnessBound(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, sim.NewTopology(2, 1, 0, 0, "a+b+c+d", "a"))
+	private, shared := s.startStandby()
+	s.requireNoError(s.checkStandbyRead(private, shared))
+	s.setRoundTripToPartners(private.Committee[0], shared, 2*time.Second)
+	// Some reads succeed by chance.
+	var violation error
+	for readCount := 0; readCount < 20 && violation == nil; readCount++ {
+		violation = s.checkStandbyRead(private, shared)
+	}
+	s.awaitReceipt(s.submitAdd(1, private, private.Committee[0].Shard)) // Only reads stall.
+	require.ExpectFailure(t, violation, "the read has no receipt")
 }

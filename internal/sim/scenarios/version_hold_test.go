@@ -16,9 +16,14 @@ import (
 
 // retainVersionsOf gives only collection a retention of two seconds.
 func (s *scenario) retainVersionsOf(collection *ledger.Collection) {
+	s.setVersionRetention(collection, 2*time.Second)
+}
+
+// setVersionRetention has every member approve retention for collection alone, and waits for its commit.
+func (s *scenario) setVersionRetention(collection *ledger.Collection, retention time.Duration) {
 	for _, company := range collection.ListMembers() {
 		o := s.GetOperator(company)
-		o.ApproveChanges(ledger.NewRetentionChange(collection.ID, &wire.VersionRetention{Revision: 1, Seconds: 2}))
+		o.ApproveChanges(ledger.NewRetentionChange(collection.ID, &wire.VersionRetention{Revision: 1, Seconds: uint64(retention / time.Second)}))
 		o.UpdateNodes(func(*sim.Node) bool { return true })
 		s.runUntil("the updates", o.IsIdle)
 	}

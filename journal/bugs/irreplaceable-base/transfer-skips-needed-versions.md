@@ -20,6 +20,7 @@ A page of records also ends at the sender's base. Before, it could continue with
 
 **Limits.** For a dependent that can no longer read the collection, the check compares timestamps, since a returning executor knows no [tags](../coupled-progress/slow-clock-releases-needed-versions.md).
 A lie can thus still succeed if the third executor is down, the clocks have stepped back, and the pending read precedes that dependent's loss of access.
+`TestKnownBugFaultyPeerMakesTransferSkipVersionsAfterStepBack` shows that, and that the same lie fails without the step back.
 An executor that has already skipped such versions under v0.3.0 needs an empty data directory, and then gets them from the peer that has them.
 
 | Rejected | Why |

@@ -18,4 +18,4 @@ One simulated run of each, with five reads after a first one, and five writes of
 
 **Cost.** Such a standby fetches the latest blocks up to 3f+1 times. A round trip above the freshness bound of 1 s still stalls reads.
 
-**Test.** `TestStandbyReadsFromDistantPartners`.
+**Test.** `TestStandbyReadsFromDistantPartners`. `TestKnownBugStandbyReadsStallAtRoundTripAboveFreshnessBound` shows the stall at a round trip of 2 s.

@@ -10,4 +10,4 @@
 
 **Limit.** Voters send a standby no closing blocks. Reads still wait for the seat if the leader changed before that block was final, and after a change of members.
 
-**Test.** `TestStandbyFollowsAPartnersChangeOfSeat`.
+**Test.** `TestStandbyFollowsAPartnersChangeOfSeat`. `TestKnownBugStandbyStopsAtSeatChangeWithClosingBlock` shows the limit after a change of leader.
