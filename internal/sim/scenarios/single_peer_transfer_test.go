@@ -1,11 +1,15 @@
 package scenarios
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // One executor returns below the installed base, and another has stopped for good. It receives what a faulty peer
@@ -53,4 +57,44 @@ func TestTransferOfBaseFromOnePeerChecksEveryReader(t *testing.T) {
 			s.requireApplied(s.submitCopy(1, s.FindCollection("a"), collections[0]))
 		})
 	}
+}
+
+// The peers install the base before company 1 has the dependent, which company 2 never starts. The dependent thus has no checkpoint.
+// See journal/bugs/coupled-progress/unstarted-dependent-delays-transfer.md.
+func TestKnownBugUnstartedDependentDelaysTransferFromOnePeer(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, sim.NewTopology(1, 0, 1, 0, "a+b+c", "a+b"))
+	all, dependent, operator := s.FindCollection("a+b+c"), s.FindCollection("a+b"), s.GetOperator(1)
+	restarted, stopped := s.GetNode(firstCluster.Executor(0)), s.GetNode(firstCluster.Executor(2))
+	dependentAgreement := operator.Member.GetAgreement(dependent.ID)
+	setDependents := func(o *sim.Operator, agreements ...provision.Agreement) {
+		agreements = append(agreements, o.Member.GetAgreement(all.ID))
+		o.Member = require.Value(o.Member.Join(o.Environment, o.Member.EncodeOrdererDirectory().Companies, agreements))
+		o.UpdateNodes(func(*sim.Node) bool { return true })
+		s.runUntil("the updates", o.IsIdle)
+	}
+	setDependents(operator)
+	setDependents(s.GetOperator(2))
+	// The transport drops the messages of an unknown collection.
+	s.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
+		n := s.GetNode(to)
+		return n != nil && n.Directory.FindCollection(ledger.CollectionID(message.Collection)) == nil
+	}
+	s.startNodes()
+	s.retainVersionsOf(all)
+	restarted.Crash(sim.KillProcess)
+	s.requireNoError(s.RunUntil(5*time.Minute, "a base", func() bool { return s.getErasedPosition(all) > 0 }))
+	setDependents(operator, dependentAgreement)
+	stopped.Crash(sim.KillProcess)
+	restarted.Restart()
+
+	transaction := s.submitAdd(1, all, 0)
+	s.runFor(30 * time.Second)
+	var violation error
+	if transaction.Receipt == nil {
+		violation = errors.New("no receipt within 30 s while one executor is stopped")
+	}
+	stopped.Restart()
+	s.requireApplied(transaction)
+	require.ExpectFailure(t, violation, "no receipt within 30 s")
 }
