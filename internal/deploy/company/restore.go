@@ -17,6 +17,7 @@ import (
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/restoreplan"
+	"pinegate.example/cordon/internal/deploy/update"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/wire"
@@ -156,7 +157,7 @@ func (d *Directory) WriteRestore(plans []*restoreplan.Plan, options RestoreOptio
 				update.RestorePlan.Collections = append(update.RestorePlan.Collections, plan.BuildNodePlan(node, restarts[index]))
 			}
 		}
-		return d.writeLostConfig(path, node, plans, options)
+		return d.writeLostConfig(path, update, plans, options)
 	}
 	_, err = d.WriteUpdates(options.UpdateOptions)
 	return err
@@ -221,12 +222,19 @@ func (d *Directory) retireAllCertificates() error {
 	return d.signManifest()
 }
 
-// CheckLostConfigs requires that each of lostConfigs is authentic, and has no update that this directory lacks. Its node would refuse the restore.
+// CheckLostConfigs requires that each of lostConfigs is authentic, and that neither they nor the confirmed states of the other
+// nodes have an update that this directory lacks. Such a node would refuse the restore.
 func (d *Directory) CheckLostConfigs(lostConfigs []*wire.NodeConfig) error {
 	if err := d.checkConfigOrigins(lostConfigs); err != nil {
 		return err
 	}
 	later := map[uint32]uint64{}
+	for node, revision := range d.state.LaterRevisions {
+		// A later update has skipped each entry below the directory's revision.
+		if revision >= d.state.Revision && !slices.ContainsFunc(lostConfigs, func(lost *wire.NodeConfig) bool { return lost.Node == node }) {
+			later[node] = revision
+		}
+	}
 	for _, nodeConfig := range lostConfigs {
 		if d.lacksUpdate(ledger.NodeID(nodeConfig.Node), nodeConfig.Revision, nodeConfig.Tls.GetCertificate()) {
 			later[nodeConfig.Node] = max(later[nodeConfig.Node], nodeConfig.Revision)
@@ -236,7 +244,7 @@ func (d *Directory) CheckLostConfigs(lostConfigs []*wire.NodeConfig) error {
 		return nil
 	}
 	d.state.LaterRevisions = later
-	return fmt.Errorf("the key backups of %s have an update that this directory lacks, so it is an old copy unless those nodes were faulty; "+
+	return fmt.Errorf("the states or key backups of %s have an update that this directory lacks, so it is an old copy unless those nodes were faulty; "+
 		"restore the latest one, or %s. For a lost machine, pass its key backup and --secret-key instead", d.formatNodeNames(d.listNodesAhead()), d.describeRecovery())
 }
 
@@ -269,7 +277,8 @@ func checkConfigOrigin(directory *ledger.Directory, nodeConfig *wire.NodeConfig)
 	return nil
 }
 
-func (d *Directory) writeLostConfig(path string, node ledger.NodeID, plans []*restoreplan.Plan, options RestoreOptions) error {
+func (d *Directory) writeLostConfig(path string, nodeUpdate *wire.NodeUpdate, plans []*restoreplan.Plan, options RestoreOptions) error {
+	node := ledger.NodeID(nodeUpdate.Config.Node)
 	var latest *wire.NodeConfig
 	for _, nodeConfig := range options.LostConfigs {
 		if ledger.NodeID(nodeConfig.Node) == node && (latest == nil || nodeConfig.Revision > latest.Revision) {
@@ -278,6 +287,10 @@ func (d *Directory) writeLostConfig(path string, node ledger.NodeID, plans []*re
 	}
 	if latest == nil {
 		return nil
+	}
+	if err := update.CheckNodeKeys(latest, nodeUpdate); err != nil {
+		return fmt.Errorf("nothing was written, because %s would refuse its update with the keys of its backup: %w. Pass a later key backup, "+
+			"or omit this one, restore the other nodes, and then replace that node; see docs/replacement.md", node.FormatName(d.getName()), err)
 	}
 	// "cordon node restore" refuses a backup with blocks that a listed restart has abandoned, but a plan may supersede that restart.
 	latest = proto.CloneOf(latest)

@@ -1,0 +1,48 @@
+package company
+
+import (
+	"path/filepath"
+	"testing"
+
+	"pinegate.example/cordon/internal/deploy/wiring"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/wire"
+)
+
+func (c ceremony) writeRestoreWith(output string, lostConfigs ...*wire.NodeConfig) error {
+	return c.runStep("a", func(d *Directory) error {
+		return d.WriteRestore(require.Value(c.planRestore(d, restoreInput{})), RestoreOptions{
+			UpdateOptions: UpdateOptions{OutputDirectory: filepath.Join(c.root, output)}, AcceptedLoss: "a:0", LostConfigs: lostConfigs,
+		})
+	})
+}
+
+func TestRestoreRefusesKeyBackupOfReplacedNode(t *testing.T) {
+	t.Parallel()
+	for _, node := range []string{allOrderers[2], allExecutors[2]} {
+		c := startBundledCeremony(t)
+		// The first executor's backup predates a resharing too, but it recovers its share from the transcript.
+		retired, unreplaced := c.readConfig(node), c.readConfig(firstExecutor)
+		c.replaceMachine(node, &wiring.Inventory{})
+		c.requireError(c.writeRestoreWith("restore", unreplaced, retired), node+" would refuse its update")
+		c.requireNoError(c.writeRestoreWith("restore", unreplaced, c.readConfig(node)))
+	}
+}
+
+func TestRestoreNeedsRecoveryFromLaterSurvivor(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	restore := c.backUpDirectory()
+	c.runSteps("a", (*Directory).RevokeOperators)
+	c.updateNodes("lost", firstExecutor)
+	restore()
+	c.requireError(c.confirmStates("lost"), "cordon company recover")
+	lostConfigs := []*wire.NodeConfig{c.readConfig(allOrderers[0]), c.readConfig(allOrderers[1])}
+	c.requireError(c.writeRestoreWith("restore", lostConfigs...), "config.json\" on each of "+firstExecutor)
+	c.runSteps("a", func(d *Directory) error {
+		_, err := d.RecoverState([]string{c.getConfigPath(firstExecutor)}, lostConfigs...)
+		return err
+	})
+	c.requireNoError(c.writeRestoreWith("restore", lostConfigs...))
+	c.requireNoError(c.applyUpdate("restore", firstExecutor))
+}
