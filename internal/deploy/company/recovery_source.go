@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/wire"
@@ -163,7 +164,7 @@ func (d *Directory) selectAgreedSource(files []configFile) (*wire.NodeConfig, er
 
 // isBetweenOrderersAndLostUpdate reports whether the orderers with source have skipped this directory's last update, as in
 // a key rotation, while another node has a later one. The directory must have issued the revision of each orderer that
-// is not ahead of it, and every key, since a recovery erases the keys that it takes for issued.
+// is not ahead of it. A node must have each new collection, since a recovery erases the key of one that it takes for issued.
 func (d *Directory) isBetweenOrderersAndLostUpdate(source *wire.NodeConfig, files []configFile) bool {
 	latestRevision := uint64(0)
 	for _, revision := range d.state.LaterRevisions {
@@ -176,11 +177,24 @@ func (d *Directory) isBetweenOrderersAndLostUpdate(source *wire.NodeConfig, file
 		}
 		latestRevision = max(latestRevision, file.Revision)
 	}
-	return source.Revision < d.state.Revision && latestRevision > d.state.Revision+d.state.RevisionGap && !d.hasUnissuedCollections()
+	return source.Revision < d.state.Revision && latestRevision > d.state.Revision+d.state.RevisionGap && !d.hasCollectionOnNoNode(files)
+}
+
+// hasCollectionOnNoNode reports whether the directory has the first key of an accepted collection that all of files lack.
+func (d *Directory) hasCollectionOnNoNode(files []configFile) bool {
+	for _, c := range d.state.Collections {
+		hasKey := c.Agreement.Secret != nil || c.Agreement.JoinPoint != nil && slices.ContainsFunc(c.Agreement.RotatedSecrets, keyring.HasKey)
+		isInFile := func(file configFile) bool { return slices.ContainsFunc(file.Directory.Collections, c.hasDescriptor) }
+		if c.IsAccepted && hasKey && !slices.ContainsFunc(files, isInFile) {
+			return true
+		}
+	}
+	return false
 }
 
 // buildOwnSource returns the revision and directory that orderer would have after an update with this directory's state.
 func (d *Directory) buildOwnSource(orderer ledger.NodeID) (*wire.NodeConfig, error) {
+	d.withholdUnissuedKeys()
 	member, err := d.join()
 	if err != nil {
 		return nil, err

@@ -10,8 +10,8 @@
 
 **Rejected.** Starting from the older orderers, which would revert the settings of the update that they skipped.
 
-**Limits.** `recover` still refuses if an orderer's certificate is from another copy of the directory. It also refuses a backup with a key that no update has issued, since it could erase the only copy. A backup from right after an update has none.
+**Limits.** `recover` still refuses if an orderer's certificate is from another copy of the directory. It also refuses a backup with a new collection that none of the given nodes has, since it could erase the only key.
 
 **Cost.** The interrupted rotation must be repeated, as after any recovery.
 
-**Tests.** `TestRecoveryDuringRotationKeepsDirectorysOwnState`, `TestRecoveryRefusesOwnStateThatOrderersNeverHad`.
+**Tests.** `TestRecoveryDuringRotationKeepsDirectorysOwnState`, `TestRecoveryFromOwnStateApprovesNoUnissuedKey`, `TestRecoveryRefusesOwnStateThatOrderersNeverHad`.
