@@ -9,10 +9,10 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-func (c ceremony) writeRestoreWith(output string, lostConfigs ...*wire.NodeConfig) error {
+func (c ceremony) writeRestoreWith(lostConfigs ...*wire.NodeConfig) error {
 	return c.runStep("a", func(d *Directory) error {
 		return d.WriteRestore(require.Value(c.planRestore(d, restoreInput{})), RestoreOptions{
-			UpdateOptions: UpdateOptions{OutputDirectory: filepath.Join(c.root, output)}, AcceptedLoss: "a:0", LostConfigs: lostConfigs,
+			UpdateOptions: UpdateOptions{OutputDirectory: filepath.Join(c.root, "restore")}, AcceptedLoss: "a:0", LostConfigs: lostConfigs,
 		})
 	})
 }
@@ -24,8 +24,8 @@ func TestRestoreRefusesKeyBackupOfReplacedNode(t *testing.T) {
 		// The first executor's backup predates a resharing too, but it recovers its share from the transcript.
 		retired, unreplaced := c.readConfig(node), c.readConfig(firstExecutor)
 		c.replaceMachine(node, &wiring.Inventory{})
-		c.requireError(c.writeRestoreWith("restore", unreplaced, retired), node+" would refuse its update")
-		c.requireNoError(c.writeRestoreWith("restore", unreplaced, c.readConfig(node)))
+		c.requireError(c.writeRestoreWith(unreplaced, retired), node+" would refuse its update")
+		c.requireNoError(c.writeRestoreWith(unreplaced, c.readConfig(node)))
 	}
 }
 
@@ -38,11 +38,11 @@ func TestRestoreNeedsRecoveryFromLaterSurvivor(t *testing.T) {
 	restore()
 	c.requireError(c.confirmStates("lost"), "cordon company recover")
 	lostConfigs := []*wire.NodeConfig{c.readConfig(allOrderers[0]), c.readConfig(allOrderers[1])}
-	c.requireError(c.writeRestoreWith("restore", lostConfigs...), "config.json\" on each of "+firstExecutor)
+	c.requireError(c.writeRestoreWith(lostConfigs...), "config.json\" on each of "+firstExecutor)
 	c.runSteps("a", func(d *Directory) error {
 		_, err := d.RecoverState([]string{c.getConfigPath(firstExecutor)}, lostConfigs...)
 		return err
 	})
-	c.requireNoError(c.writeRestoreWith("restore", lostConfigs...))
+	c.requireNoError(c.writeRestoreWith(lostConfigs...))
 	c.requireNoError(c.applyUpdate("restore", firstExecutor))
 }
