@@ -64,3 +64,25 @@ func TestExecutorsKnowUnfinishedAdditionUntilItIsAbandoned(t *testing.T) {
 		requireAdditions("abandoned", nil)
 	}
 }
+
+// A recovery from nodes that have only the first update keeps the new member's entry, but not the approval.
+func TestOnlyRemovedMemberCannotBeAddedAgain(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	options := MembershipOptions{Collection: "a+b", AddedMember: "c", ExchangeDirectory: c.exchange}
+	changeMembers := func(d *Directory) error {
+		_, err := d.ChangeMembers(options)
+		return err
+	}
+	c.runSteps("a", changeMembers, func(d *Directory) error {
+		member := require.Value(d.join())
+		collection := new(*member.Directory.FindCollection(member.Parameters.ComputeCollectionID("a+b")))
+		collection.Approvals = nil
+		_, err := member.BuildAddition(collection, d.getManifest("c").Company)
+		return err
+	})
+	options = MembershipOptions{Collection: "a+b", OmittedMembers: []string{"c"}, ExchangeDirectory: c.exchange}
+	c.runSteps("a", changeMembers)
+	options = MembershipOptions{Collection: "a+b", AddedMember: "c", ExchangeDirectory: c.exchange}
+	c.requireError(c.runStep("a", changeMembers), "cannot be added again")
+}

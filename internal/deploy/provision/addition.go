@@ -39,6 +39,9 @@ func (m *Member) BuildAddition(collection *ledger.Collection, manifest *wire.Com
 	if approved := FindLastAddition(collection); approved != nil && last == nil && approved.GetAddition().GetCompany() == company && company != m.GetID() {
 		return approved.GetAddition(), nil
 	}
+	// A recovered directory can have a later member whose addition it has not approved.
+	isOmitted := slices.ContainsFunc(collection.ListMembershipChanges(), func(change *ledger.MembershipChange) bool { return change.Omits(collection, company) })
+	isUnapproved := collection.FindLaterMember(company) != nil && !isOmitted
 	switch {
 	case len(collection.Committee) == 1:
 		return nil, fmt.Errorf("%q is the company's private collection; create a shared one instead", collection.Name)
@@ -48,7 +51,7 @@ func (m *Member) BuildAddition(collection *ledger.Collection, manifest *wire.Com
 		return nil, fmt.Errorf("%q is the only remaining member of collection %q; create a shared one instead", m.Manifest.Name, collection.Name)
 	case slices.Contains(members, company):
 		return nil, fmt.Errorf("%q is already a member of collection %q", manifest.Name, collection.Name)
-	case collection.HasMember(company) || ledger.NewGenesisHeader(collection).HasRemoved(company):
+	case collection.HasMember(company) && !isUnapproved || ledger.NewGenesisHeader(collection).HasRemoved(company):
 		return nil, fmt.Errorf("%q was removed from collection %q, and cannot be added again; create a new collection", manifest.Name, collection.Name)
 	case collection.Format == ledger.Format1:
 		return nil, fmt.Errorf("collection %q started in format 1, and can gain no member; copy its records to a new collection", collection.Name)
