@@ -41,6 +41,6 @@ Models noted these while they tested or changed the code after v0.3.0. Unless an
 
 ## Changes that no independent test has tried to break
 
-Only read: the narrower work window (e2b94466), the refutation of a forged chain, `apply` at a node of v0.3.0, a partner's repeated manifest, the trace's bound on lookups, the scan for late copies,
-the PostgreSQL mirror's locks, and the company directory's identity. Not tried: an added member's wait for history, the skipped revision of a lost update, the fix of overloaded voters under a CPU limit,
-the audit during pruning, and the repairs that followed the last tests of transfers (07440afc), readiness (3ef4f7e3), abandoned collections (d3c8f11c), late answers (365d1d4b), standbys, shared tokens, slow disks (3431d8c8), and lost requests for a base with the stored heights of its readers (1bdd8fc7).
+Only read: the refutation of a forged chain, the scan for late copies, the slowdown's step (fe1d378d), the alert rules, and the hard links and revision tags of a company directory (7f7aa5ee).
+The tests did not reach, or could not confirm, the triggers of late answers (365d1d4b), reads after a stall (10464919), lost requests for a base (1bdd8fc7), an added member's wait for history,
+the flag for stale reads (88a57b81) and superseded seats (5d06550c). Not tried: the fix of overloaded voters under a CPU limit, and the repetition of an addition after a recovery.

@@ -194,6 +194,11 @@ The same model has read these changes too.
 | The promise check's reading of the gateway | As strict as for the SDK. It now treats status 422 as an unknown outcome, and keeps the last item of an aborted history |
 | `TestClosedSourceReturnsGoodsAfterItsCopiesHaveSentDifferentData` | Stricter: its handler reads a record, so that both rejections must be forwarded. Its expected results are unchanged |
 
+## The port of `pruned-retry-reported-not-sent`
+
+Its call returns nothing, so a base now keeps its receipt, and the script ends without a verdict. In the port the call returns its amount, and nothing else differs.
+It passes, and shows the bug at 1c64d1d2. The model that ported it had not written the fix.
+
 ## The port of `removed-member-cannot-close`
 
 That reproducer closes two collections of a cycle one after the other, which the command now refuses. The port repeats a refused closure with `--together` if the error says so, and has the same verdict.
