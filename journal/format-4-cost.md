@@ -46,7 +46,22 @@ On the same kind of machine, now quiet, 1c64d1d2 and f6969629 ran alternately, t
 
 Below capacity no cost shows. Above it, `pallets` completed less in two of three pairs, by 2 and 9%, and left more cores idle. The cause was not examined.
 
+## Three workloads at 68ebaff9
+
+The same method, on a quiet machine. Every history passed its check.
+
+| Measure, in the order of the runs | 1c64d1d2 | 68ebaff9 |
+|---|---|---|
+| `smoke`: local p99, ms | 59, 43, 34 | 40, 38, 38 |
+| `one-shard` at 40,000 tx/s: p99, ms | 107, 106, 106 | 105, 108, 117 |
+| `one-shard` at 120,000 tx/s: p99, ms | 171, 177, 176 | 173, 167, 169 |
+| `pallets` at 1,000 tx/s: cross-cluster p99, ms | 875, 307, 249 | 261, 261, 275 |
+| `pallets` at 2,000 tx/s: completed tx/s | 1,759, 1,908, 1,627 | 1,837, 1,794, 1,812 |
+| `pallets` at 2,000 tx/s: cross-cluster p99, ms | 16,746, 6,183, 16,676 | 5,882, 7,922, 5,242 |
+
+The ranges overlap in every row. The worst pairs have a p99 that is 10 to 28% higher, and 6% fewer transactions of the overloaded `pallets`.
+
 ## Not measured
 
 These workloads have no retention, transfer, change of members or fault. These costs are therefore unmeasured: the executors' scan for copies of purged values, the orderers' probes of idle collections,
-the second fetch of block records in a long state transfer, and the closure check of a transfer in format 3.
+the second fetch of block records in a long state transfer, the closure check of a transfer in format 3, and the added round trips of transfers in format 4.

@@ -17,11 +17,16 @@ Models noted these while they tested or changed the code after v0.3.0. Unless an
 
 ## Clients
 
+- Events that a mirror of v0.3.0 adds after another mirror's upgrade have no event keys, so a purge may miss them once their owner has deleted the history.
+- Seen once: a history check reported that a removed member's mirror lacked a later write. That checker has one history for both copies, and a separate run showed the same for a correct mirror of a closed copy.
+- The retry of a transfer scans for its message, and so may wait for an unrelated shard of the source.
 - The example's trace lacks the recall of a case's lot if the case was commissioned before the packing. Overlapping periods in containers may make its work quadratic.
 - Seen: the upgrade of a v0.3.0 mirror blocks new readers until running reports end.
 
 ## Members and operations
 
+- Seen: after the recovery of a directory from before an addition, executors refuse updates until `change-members --add` is repeated, which no message says.
+- Seen: a newcomer that has joined, and recovers an earlier directory, is still asked to join.
 - A dependent with two omitted members lets an approver erase. If it then adds a third, they may read the erased position until a split commits.
 - A member that is added to a dependent after a split may see which members the foreign dependency has omitted.
 - Beside a dependent with a split, the backup of a rebuilt executor may not restore with a slightly older one of the orderers.
@@ -43,4 +48,5 @@ Models noted these while they tested or changed the code after v0.3.0. Unless an
 
 Only read: the refutation of a forged chain, the scan for late copies, the slowdown's step (fe1d378d), the alert rules, and the hard links and revision tags of a company directory (7f7aa5ee).
 The tests did not reach, or could not confirm, the triggers of late answers (365d1d4b), reads after a stall (10464919), lost requests for a base (1bdd8fc7), an added member's wait for history,
-the flag for stale reads (88a57b81) and superseded seats (5d06550c). Not tried: the fix of overloaded voters under a CPU limit, and the repetition of an addition after a recovery.
+the flag for stale reads (88a57b81) and superseded seats (5d06550c). Not tried: the fix of overloaded voters under a CPU limit.
+Only the finders' cases were repeated for 873bcaa1, b18155ec, f908e4bd and bb554438, and 53b8e041 was only read.
