@@ -46,3 +46,16 @@ func TestRestoreNeedsRecoveryFromLaterSurvivor(t *testing.T) {
 	c.requireNoError(c.writeRestoreWith(lostConfigs...))
 	c.requireNoError(c.applyUpdate("restore", firstExecutor))
 }
+
+// An executor's update has an unsigned entry for each key after the first, which is no approval.
+func TestRestoreAcceptsKeyBackupOfExecutorAfterKeyChange(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.runSteps("a", func(d *Directory) error {
+		_, err := d.ChangeMembers(MembershipOptions{Collection: "a+b", AddedMember: "c", ExchangeDirectory: c.exchange})
+		return err
+	})
+	c.updateNodes("added", firstExecutor)
+	c.requireNoError(c.writeRestoreWith(c.readConfig(firstExecutor)))
+	c.requireNoError(c.applyUpdate("restore", firstExecutor))
+}

@@ -13,6 +13,8 @@ import (
 
 // CheckNodeKeys returns the error with which a node with current would refuse update because its signing key or share is retired.
 func CheckNodeKeys(current *wire.NodeConfig, update *wire.NodeUpdate) error {
+	update = proto.CloneOf(update)
+	extractExecutorApprovals(update)
 	directory, err := ledger.NewDirectory(update.Config.Directory, crypto.NewSuite())
 	if err != nil {
 		return err

@@ -13,3 +13,6 @@
 **Cost.** The error names one node at a time.
 
 **Test.** `TestRestoreRefusesKeyBackupOfReplacedNode`.
+
+**A regression.** The first version parsed an executor's update with its unsigned entries for later keys, and so refused every restore after a rotation or a change of members. A rerun of the reproducers found that.
+`TestRestoreAcceptsKeyBackupOfExecutorAfterKeyChange` shows the fix.
