@@ -167,6 +167,8 @@ func (d *Directory) ListNextSteps() (steps []string, _ error) {
 	digest, err := d.computeIssuedDigest()
 	hasChange := d.state.IssuedDigest != nil && !slices.Equal(digest, d.state.IssuedDigest) || d.state.RevisionGap > 0 ||
 		d.hasUnissuedCollections() || slices.ContainsFunc(d.ListWithheldRotations(), WithheldRotation.IsConfirmed)
+	addStep(len(d.company.Manifest.RetiredKeys) > int(d.state.RefusedKeyCount),
+		`start the new orderer, wait until it is ready, and then pass its state to "cordon company confirm"`)
 	addStep(d.state.ShareSwitch != nil, "start the new executor, and wait until it is ready")
 	addStep(d.state.RevisionGap > 0, `exchange manifests with the partners, and pass --inventory and --exchange to the next update`)
 	addStep(hasChange || d.state.ShareSwitch != nil, "the directory has a change that no update has: %s", d.describeNextUpdate(nodes))
