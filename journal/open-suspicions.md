@@ -25,6 +25,7 @@ Models noted these while they tested or changed the code after v0.3.0. Unless an
 
 ## Members and operations
 
+- `audit --height` may report a block as deleted that only the first orderer has pruned. An unstarted collection may fire `CordonCollectionStalled` for good.
 - Seen: after the recovery of a directory from before an addition, executors refuse updates until `change-members --add` is repeated, which no message says.
 - Seen: a newcomer that has joined, and recovers an earlier directory, is still asked to join.
 - A dependent with two omitted members lets an approver erase. If it then adds a third, they may read the erased position until a split commits.
@@ -46,7 +47,7 @@ Models noted these while they tested or changed the code after v0.3.0. Unless an
 
 ## Changes that no independent test has tried to break
 
-Only read: the refutation of a forged chain, the scan for late copies, the slowdown's step (fe1d378d), the alert rules, and the hard links and revision tags of a company directory (7f7aa5ee).
+Only read: the refutation of a forged chain, the scan for late copies, the slowdown's step (fe1d378d), and the hard links and revision tags of a company directory (7f7aa5ee).
 The tests did not reach, or could not confirm, the triggers of late answers (365d1d4b), reads after a stall (10464919), lost requests for a base (1bdd8fc7), an added member's wait for history,
-the flag for stale reads (88a57b81) and superseded seats (5d06550c). Not tried: the fix of overloaded voters under a CPU limit.
-Only the finders' cases were repeated for 873bcaa1, b18155ec, f908e4bd and bb554438, and 53b8e041 was only read.
+the flag for stale reads (88a57b81) and superseded seats (5d06550c). Not tried: the fix of overloaded voters under a CPU limit, and the status of a replacement.
+Only the finders' cases were repeated for 873bcaa1, b18155ec, f908e4bd, bb554438 and the correction of caccde9f, and 53b8e041 was only read.

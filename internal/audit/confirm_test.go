@@ -1,8 +1,10 @@
 package audit
 
 import (
+	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
 	"pinegate.example/cordon/internal/ledger"
@@ -28,4 +30,22 @@ func TestForkOfRetiredKeysFailsTheAudit(t *testing.T) {
 			t.Errorf("with lastHeight %d, the audit of the fork has the error %v", lastHeight, err)
 		}
 	}
+}
+
+func TestKnownBugDependencyThatIsPrunedDuringTheAuditCountsAsForged(t *testing.T) {
+	const lastHeight, firstKeptHeight = 5, 40
+	f := newFixture(t, func(string, int, *wire.Header) {})
+	environment := provisiontest.NewEnvironment(f.directory.Suite)
+	f.directory = require.Value(f.consortium.GetMember(1).ReplaceOrdererKey(environment, ledger.ClusterID{Company: 1}.Orderer(1))).Directory
+	dependency := f.directory.FindCollection(f.directory.ComputeCollectionID("a+b"))
+	dependency.LogRetention = dependency.BuildLogRetention(24 * time.Hour)
+	servePage := f.servePages([4]int{1, 1, 1, 1})
+	require.Value(f.verifyPages(lastHeight, servePage))
+	_, err := f.verifyPages(lastHeight, func(ctx context.Context, orderer ledger.NodeID, collection string, firstHeight uint64) ([]*wire.Block, error) {
+		if collection == dependency.Name && firstHeight > 1 {
+			firstHeight = max(firstHeight, firstKeptHeight)
+		}
+		return servePage(ctx, orderer, collection, firstHeight)
+	})
+	require.ExpectFailure(t, err, `block 5 of a\+b, which retired keys may have forged`)
 }
