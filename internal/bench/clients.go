@@ -89,6 +89,11 @@ func BuildTransaction(arrival *workload.Arrival) client.Transaction {
 		for _, key := range keys {
 			operations = append(operations, client.Put(key, arrival.Document))
 		}
+	case workload.Insert:
+		for index, key := range keys {
+			document := workload.AppendDocument(make([]byte, 0, arrival.ValueBytes), arrival.Keys[index].GetIndex(), arrival.ValueBytes)
+			operations = append(operations, client.Put(key, document))
+		}
 	case workload.Get:
 		for _, key := range keys {
 			operations = append(operations, client.Get(key))

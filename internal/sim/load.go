@@ -77,7 +77,7 @@ func (w *World) DrawArrivalIn(collection *workload.Collection) *workload.Arrival
 		arrival.Amount, keyCount = 1+w.Random.Int64N(InitialBalance/2), keyCount+1
 	case workload.Copy:
 		arrival.Source, arrival.SourceKey = drawElement(w.Random, sources), w.drawKey(false)
-	case workload.Get:
+	case workload.Get, workload.Insert:
 	}
 	for len(arrival.Keys) < keyCount {
 		key := w.drawKey(operation == workload.Put || operation == workload.Get && w.Random.IntN(2) == 0)

@@ -7,5 +7,5 @@
 // parallel, and no old version of a record is kept.
 //
 // Positions may have gaps, because retries and no-ops take positions. The record
-// scale is not needed: every index in a history is one that was preloaded.
+// scale is not needed: every index below workload.MaxRecordCount was preloaded.
 package check

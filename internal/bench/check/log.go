@@ -164,8 +164,8 @@ func (c *Checker) addTransaction(line int, entry *history.Entry) error {
 // validateEntry checks what an entry with a receipt must satisfy by itself.
 func validateEntry(entry *history.Entry) error {
 	operation := entry.Operation
-	expectedValueCount := len(entry.Keys)
-	if entry.Status == history.Refused || operation == workload.Put {
+	expectedValueCount, writesDocuments := len(entry.Keys), operation == workload.Put || operation == workload.Insert
+	if entry.Status == history.Refused || writesDocuments {
 		expectedValueCount = 0
 	} else if operation == workload.Copy {
 		expectedValueCount = 1
@@ -185,6 +185,8 @@ func validateEntry(entry *history.Entry) error {
 		return fmt.Errorf("the %s %s returned %d values, expected %d", entry.Status, operation, len(entry.Values), expectedValueCount)
 	case (operation == workload.Add || operation == workload.Transfer) && (entry.Amount < 1 || entry.Amount > math.MaxInt32):
 		return fmt.Errorf("amount %d is outside 1..%d", entry.Amount, math.MaxInt32)
+	case operation == workload.Insert && (entry.ValueBytes < 1 || entry.ValueBytes > ledger.MaxValueBytes):
+		return fmt.Errorf("value_bytes %d is outside 1..%d", entry.ValueBytes, ledger.MaxValueBytes)
 	case operation == workload.Copy && (entry.SourceKey == nil || entry.SourceKey.IsDocument() || entry.SourcePosition == nil):
 		return errors.New("a copy needs a balance as source_key, and source_position")
 	case entry.Phase == workload.ReadbackPhase && operation != workload.Get:
@@ -194,7 +196,7 @@ func validateEntry(entry *history.Entry) error {
 		if slices.Contains(entry.Keys[:index], key) {
 			return fmt.Errorf("key %s is repeated", key)
 		}
-		if operation != workload.Get && key.IsDocument() != (operation == workload.Put) {
+		if operation != workload.Get && (key.IsDocument() != writesDocuments || key.IsInserted() != (operation == workload.Insert)) {
 			return fmt.Errorf("a %s cannot write %s", operation, key)
 		}
 	}
@@ -208,6 +210,8 @@ func parseClaimedValue(entry *history.Entry, index int) (value, error) {
 	case entry.Status == history.Refused:
 	case entry.Operation == workload.Put:
 		text = &entry.Value
+	case entry.Operation == workload.Insert:
+		return computeDocumentValue(entry.Keys[index], entry.ValueBytes), nil
 	case entry.Operation == workload.Copy:
 		text = entry.Values[0]
 	default:

@@ -56,7 +56,7 @@ func (l *collectionLog) applyTransaction(index int) error {
 	}
 	for accessIndex, claimed := range accesses {
 		expected := claimed.value
-		if operation != workload.Put && operation != workload.Copy {
+		if operation != workload.Put && operation != workload.Insert && operation != workload.Copy {
 			expected = l.readValue(claimed.key)
 		}
 		switch {
@@ -96,11 +96,16 @@ func (l *collectionLog) readValue(key workload.Key) value {
 	switch {
 	case !key.IsDocument():
 		return value{l.initialBalance, true}
-	case l.DocumentBytes > 0:
-		return value{int64(workload.ComputeDigest(workload.AppendDocument(nil, key.GetIndex(), l.DocumentBytes))), true}
+	case l.DocumentBytes > 0 && !key.IsInserted():
+		return computeDocumentValue(key, l.DocumentBytes)
 	default:
 		return value{}
 	}
+}
+
+// computeDocumentValue returns the value of the preloaded or inserted document at key, which has byteCount bytes.
+func computeDocumentValue(key workload.Key, byteCount int) value {
+	return value{int64(workload.ComputeDigest(workload.AppendDocument(make([]byte, 0, 256), key.GetIndex(), byteCount))), true}
 }
 
 func (l *collectionLog) describeLastWrite(key workload.Key) string {

@@ -32,8 +32,9 @@ type Entry struct {
 	ReadsFrom      string        `json:"reads_from,omitempty"`
 	SourceKey      *workload.Key `json:"source_key,omitempty"`
 	SourcePosition *uint64       `json:"source_position,omitempty"`
-	// Value is the digest of the document that a put writes.
+	// Value is the digest of the document that a put writes, and ValueBytes the size of each document of an insert.
 	Value       string `json:"value,omitempty"`
+	ValueBytes  int    `json:"value_bytes,omitempty"`
 	Amount      int64  `json:"amount,omitempty"`
 	ScheduledNs int64  `json:"scheduled_ns"`
 	SentNs      int64  `json:"sent_ns"`
@@ -57,6 +58,7 @@ func NewEntry(w *workload.Workload, phase string, arrival *workload.Arrival, sch
 		Collection:  arrival.Collection.Name,
 		Keys:        arrival.Keys,
 		ShardSpan:   arrival.ShardSpan,
+		ValueBytes:  arrival.ValueBytes,
 		Amount:      arrival.Amount,
 		ScheduledNs: scheduledNs,
 		Status:      Dropped,

@@ -148,7 +148,7 @@ func (r *runner) buildEntry(phase string, arrival *workload.Arrival, scheduledNs
 // minimum positions, and that completed_ns follows its update of them.
 func (r *runner) submitArrival(ctx context.Context, phase string, arrival *workload.Arrival, scheduledNs int64, onDone func()) {
 	entry := r.buildEntry(phase, arrival, scheduledNs)
-	target, documentBytes := r.admission.findDestination(arrival), int64(len(arrival.Document))
+	target, documentBytes := r.admission.findDestination(arrival), int64(len(arrival.Document)+len(arrival.Keys)*arrival.ValueBytes)
 	// The entry closes after the recorder has it, so that a drained run has recorded everything.
 	finishEntry := func() {
 		r.recorder.recordEntry(entry)

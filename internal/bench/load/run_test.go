@@ -62,6 +62,9 @@ func (l *fakeLedger) executeArrival(arrival *workload.Arrival) Outcome {
 		case workload.Put:
 			l.records[written] = arrival.Document
 			continue
+		case workload.Insert:
+			l.records[written] = workload.AppendDocument(nil, key.GetIndex(), arrival.ValueBytes)
+			continue
 		case workload.Copy:
 			outcome.Values = []*wire.Value{l.readRecord(arrival.Source, arrival.SourceKey)}
 			l.records[written] = outcome.Values[0].Data

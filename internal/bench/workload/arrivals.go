@@ -39,6 +39,8 @@ type Arrival struct {
 	Amount int64
 	// Document is set for a put.
 	Document []byte
+	// ValueBytes is set for an insert. Each key gets the AppendDocument of its index with that size.
+	ValueBytes int
 }
 
 // target is one collection of one mix entry.
@@ -95,8 +97,12 @@ func (w *Workload) buildTarget(entry *MixEntry, collection *Collection) (target,
 		t.source = &w.Collections[w.FindCollection(entry.ReadsFrom)]
 		source = new(entry.Distribution.newSampler(t.source.RecordCount))
 	}
+	keys := entry.Distribution.newSampler(collection.RecordCount)
+	if entry.Operation == Insert {
+		keys = newUniformSampler(MaxRecordCount, endInsertedIndex)
+	}
 	var err error
-	t.keys, err = newSpanSampler(w.ShardCount, w.getShardSpan(entry), entry.KeyCount, entry.Distribution.newSampler(collection.RecordCount), source)
+	t.keys, err = newSpanSampler(w.ShardCount, w.getShardSpan(entry), entry.KeyCount, keys, source)
 	return t, err
 }
 
@@ -170,7 +176,7 @@ func (s *Stream) DrawArrival() (*Arrival, error) {
 		return nil, fmt.Errorf("phase %q: %s in %q: %w", schedule.Phase.Name, arrival.Operation, t.collection.Name, err)
 	}
 	for index, key := range arrival.Keys {
-		if arrival.Operation == Put || arrival.Operation == Get && random.IntN(2) == 1 {
+		if arrival.Operation == Put || arrival.Operation == Insert || arrival.Operation == Get && random.IntN(2) == 1 {
 			arrival.Keys[index] = NewDocumentKey(key.GetIndex())
 		}
 	}
@@ -178,6 +184,8 @@ func (s *Stream) DrawArrival() (*Arrival, error) {
 	case Put:
 		arrival.Document = make([]byte, t.entry.ValueBytes)
 		_, _ = s.source.Read(arrival.Document) // ChaCha8.Read never fails.
+	case Insert:
+		arrival.ValueBytes = t.entry.ValueBytes
 	case Add:
 		arrival.Amount = 1
 	case Transfer:

@@ -13,6 +13,12 @@ import (
 // Key is balance/{i} or document/{i}: the index, then one bit that is set for a document.
 type Key uint64
 
+// An insert draws its indexes from [MaxRecordCount, endInsertedIndex), where no record is preloaded.
+const endInsertedIndex = 1 << 63
+
+// IsInserted reports whether k is in the range of keys that only an insert writes.
+func (k Key) IsInserted() bool { return k.GetIndex() >= MaxRecordCount }
+
 // NewBalanceKey returns balance/{index}.
 func NewBalanceKey(index uint64) Key { return Key(index << 1) }
 

@@ -90,7 +90,7 @@ func (w *Workload) validateMixEntry(entry *MixEntry) error {
 	switch entry.Operation {
 	case Transfer:
 		minKeyCount = 2
-	case Put:
+	case Put, Insert:
 		minValueBytes = 1
 	case Get, Add, Copy:
 	default:
@@ -106,6 +106,8 @@ func (w *Workload) validateMixEntry(entry *MixEntry) error {
 		return errors.New("reads_from is required for a copy and not allowed for other operations")
 	case entry.ReadsFrom != "" && w.FindCollection(entry.ReadsFrom) < 0:
 		return fmt.Errorf("reads_from names the unknown collection %q", entry.ReadsFrom)
+	case entry.Operation == Insert && entry.Distribution.Kind != Uniform:
+		return fmt.Errorf("an insert requires the distribution %s, got %q", Uniform, entry.Distribution.Kind)
 	case len(entry.Collections) == 0:
 		return errors.New("collections is empty")
 	case span > w.ShardCount:

@@ -35,10 +35,11 @@ const (
 	Add      Operation = "add"
 	Transfer Operation = "transfer"
 	Copy     Operation = "copy"
+	Insert   Operation = "insert"
 )
 
 // Operations lists every operation.
-var Operations = []Operation{Put, Get, Add, Transfer, Copy}
+var Operations = []Operation{Put, Get, Add, Transfer, Copy, Insert}
 
 // Workload is a topology, its preloaded state and the load to offer.
 type Workload struct {
