@@ -3,11 +3,13 @@ package executor
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"pinegate.example/cordon/internal/executor/apply"
 	"pinegate.example/cordon/internal/executor/plan"
 	"pinegate.example/cordon/internal/executor/release"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -17,6 +19,9 @@ const (
 	maxInlineSeals = 128
 	maxInlineKeys  = 64
 )
+
+// transactionCPUTime is about what a small transaction costs an executor, from its decryption to its storage.
+const transactionCPUTime = 30 * time.Microsecond
 
 // blockRun is a block from its execution until it is stored. One job at a time modifies it, except
 // that one may seal the replies of the shard section while another executes the cross section.
@@ -49,7 +54,8 @@ type parentState struct {
 }
 
 // runShardSection executes the shard section of b. It completes a block that needs no exchange.
-func (w *worker) runShardSection(b *plan.Block, parent parentState) (*blockRun, error) {
+func (w *worker) runShardSection(env node.Env, b *plan.Block, parent parentState) (*blockRun, error) {
+	node.ChargeCPU(env, time.Duration(len(b.Local.Transactions)+len(b.Cross.Transactions))*transactionCPUTime)
 	if b.Header.GetParentPosition() != parent.position {
 		return nil, fmt.Errorf("block starts at position %d, expected %d", b.Header.FirstPosition, parent.position+1)
 	}

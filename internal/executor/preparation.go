@@ -82,7 +82,7 @@ func (p *pipeline) startPlanning(header *ledger.Header, prepared *prepare.Block)
 		if !isNext || slices.ContainsFunc(b.Dependencies, isUnmet) {
 			return prepared.PrefetchRemainder()
 		}
-		run, err = p.worker.runShardSection(b, parent)
+		run, err = p.worker.runShardSection(p.env, b, parent)
 		return err
 	}, func(failedRevision uint64) {
 		p.planningJobCount--

@@ -10,6 +10,7 @@ import (
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/sim/byzantine"
+	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -57,7 +58,7 @@ func TestSmallCollectionsDoNotDelayBusyOne(t *testing.T) {
 		hub, busy := s.Topology.GetCompanyID("a"), s.FindCollection("a+b")
 		small := slices.DeleteFunc(slices.Clone(s.Collections), func(c *ledger.Collection) bool { return c == busy })
 		for _, id := range s.Parameters.ListOrderers(ledger.ClusterID{Company: hub}) {
-			s.GetNode(id).Host.SetEventCost(300 * time.Microsecond)
+			s.GetNode(id).Host.SetCPU(simnet.CPU{EventCost: 300 * time.Microsecond})
 		}
 		// runLoad returns the highest latencies of 100 transactions per second in busy, and smallCount times as many in small.
 		runLoad := func(duration time.Duration, smallCount int) (busyLatency, smallLatency time.Duration) {
@@ -185,7 +186,7 @@ func TestBurstInIdleCollectionsDoesNotCollapseHub(t *testing.T) {
 	runSeed(t, 0, topology, func(s *scenario) {
 		s.startOnVirtualMachines()
 		for _, id := range s.Parameters.ListOrderers(ledger.ClusterID{Company: s.Topology.GetCompanyID("a")}) {
-			s.GetNode(id).Host.SetEventCost(300 * time.Microsecond)
+			s.GetNode(id).Host.SetCPU(simnet.CPU{EventCost: 300 * time.Microsecond})
 		}
 		var transactions []*sim.Transaction
 		for _, collection := range s.Collections {

@@ -8,6 +8,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/sim/simnet"
 )
 
 // A reply needs two of three executors, so the orderers do not notice that the third falls behind.
@@ -21,7 +22,7 @@ func TestKnownBugLaggingExecutorDelaysReceiptsAfterPeerCrash(t *testing.T) {
 		s := newScenario(t, 0, topology)
 		collection := s.FindCollection("a")
 		s.startNodes()
-		s.GetNode(firstCluster.Executor(0)).Host.SetEventCost(eventCost)
+		s.GetNode(firstCluster.Executor(0)).Host.SetCPU(simnet.CPU{EventCost: eventCost})
 		for _, transaction := range s.runDenseLoad(collection, loadDuration) {
 			s.awaitReceipt(transaction)
 		}
@@ -48,7 +49,7 @@ func TestLaggingExecutorIsNotReady(t *testing.T) {
 	s := newScenario(t, 0, topology)
 	collection, slow, peer := s.FindCollection("a"), s.GetNode(firstCluster.Executor(0)), s.GetNode(firstCluster.Executor(1))
 	s.startNodes()
-	slow.Host.SetEventCost(6 * time.Millisecond)
+	slow.Host.SetCPU(simnet.CPU{EventCost: 6 * time.Millisecond})
 	// checkpointHeights holds the stable checkpoint that the executor knew after each second.
 	const maxLagSeconds = 11
 	var checkpointHeights []uint64

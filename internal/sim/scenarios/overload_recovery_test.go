@@ -8,6 +8,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/sim/simnet"
 )
 
 // These tests assert that admitted work completes, and that service returns. See journal/bugs/overload/service-returns-after-overload.md.
@@ -21,7 +22,7 @@ func TestLargeCrossShardTransactionsCompleteAfterOverload(t *testing.T) {
 		shared := s.FindCollection("a+b")
 		s.startOnVirtualMachines()
 		for _, n := range s.ListNodes(func(n *sim.Node) bool { return n.ID.Role() == ledger.RoleExecutor }) {
-			n.Host.SetEventCost(8 * time.Millisecond)
+			n.Host.SetCPU(simnet.CPU{EventCost: 8 * time.Millisecond})
 		}
 		idleLatency := s.awaitReceipt(s.submitAdd(1, shared, 0, 1))
 		var transactions []*sim.Transaction
@@ -96,7 +97,7 @@ func TestSlowEmptiedNodeCatchesUpAfterLoad(t *testing.T) {
 				emptied.Crash(sim.KillProcess)
 				s.runUntil("the fault budget", emptied.EraseDisk)
 				emptied.Restart()
-				emptied.Host.SetEventCost(5 * time.Millisecond)
+				emptied.Host.SetCPU(simnet.CPU{EventCost: 5 * time.Millisecond})
 				latency := s.awaitMaxLatency(s.runDenseLoad(collection, 5*time.Second))
 				s.requireTrue(latency < time.Second, "a transaction took %v", latency)
 				height, startedAt := s.getTip(collection).Height, s.Network.GetElapsed()

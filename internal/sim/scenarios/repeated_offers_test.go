@@ -8,11 +8,12 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/sim/simnet"
 )
 
 func (s *scenario) setOrdererEventCost(cluster ledger.ClusterID, cost time.Duration) {
 	for _, id := range s.Parameters.ListOrderers(cluster) {
-		s.GetNode(id).Host.SetEventCost(cost)
+		s.GetNode(id).Host.SetCPU(simnet.CPU{EventCost: cost})
 	}
 }
 

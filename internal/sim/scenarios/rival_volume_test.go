@@ -9,6 +9,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -29,7 +30,7 @@ func observeHub(t *testing.T, rivalPeriod time.Duration, dropsRequests bool) (vi
 	rivalCollections := slices.DeleteFunc(slices.Clone(s.Collections), func(c *ledger.Collection) bool { return c.HasMember(partner) })
 	s.startOnVirtualMachines()
 	for _, id := range s.Parameters.ListOrderers(ledger.ClusterID{Company: hub}) {
-		s.GetNode(id).Host.SetEventCost(time.Millisecond)
+		s.GetNode(id).Host.SetCPU(simnet.CPU{EventCost: time.Millisecond})
 	}
 	requestCount, complaintCount := s.countMessages(func(from, to ledger.NodeID, message *wire.Message) bool {
 		if from.Cluster().Company != hub || to.Cluster().Company != partner {

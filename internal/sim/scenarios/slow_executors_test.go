@@ -7,6 +7,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -19,7 +20,7 @@ func TestSlowExecutorsDoNotGetBufferedBlocksAgain(t *testing.T) {
 	collection, filter := s.FindCollection("a"), s.Parameters.ListOuterNeighbors(firstCluster.Executor(0))[0]
 	s.startNodes()
 	for index := range 2 {
-		s.GetNode(firstCluster.Executor(index)).Host.SetEventCost(3 * time.Millisecond)
+		s.GetNode(firstCluster.Executor(index)).Host.SetCPU(simnet.CPU{EventCost: 3 * time.Millisecond})
 	}
 	deliveryCount := s.countMessages(func(from, to ledger.NodeID, message *wire.Message) bool {
 		return from == filter && to == firstCluster.Executor(0) && message.GetDelivery() != nil
@@ -44,7 +45,7 @@ func TestKnownBugTwoSlowExecutorsDelayOtherShard(t *testing.T) {
 		collection := s.FindCollection("a")
 		s.startNodes()
 		for index := range slowCount {
-			s.GetNode(ledger.ClusterID{Company: 1, Shard: 1}.Executor(index)).Host.SetEventCost(eventCost)
+			s.GetNode(ledger.ClusterID{Company: 1, Shard: 1}.Executor(index)).Host.SetCPU(simnet.CPU{EventCost: eventCost})
 		}
 		transactions := s.runDenseLoad(collection, 2*time.Second)
 		latency := s.awaitReceipt(s.submitAdd(1, collection, 0))

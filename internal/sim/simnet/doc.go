@@ -11,4 +11,5 @@
 // link reconnects once both hosts run and no partition separates them. Redials
 // are not events, so a network of idle machines is quiescent. Bandwidth is
 // unlimited, except on the links that pass through a Bottleneck.
+// Events take no time, except on a host with a CPU.
 package simnet

@@ -72,6 +72,8 @@ func (e *hostEnv) Send(message *wire.Message, to ...ledger.NodeID) {
 		if e.isStopped() {
 			return
 		}
+		e.host.processor.chargedTime += e.host.processor.SendCost
+		e.host.processor.chargeBytes(len(encoded))
 		if n.OnSend != nil {
 			n.OnSend(e.host, id, message)
 		}
@@ -86,10 +88,14 @@ func (e *hostEnv) Send(message *wire.Message, to ...ledger.NodeID) {
 // RunAsync runs work and done as separate events, so that a crash can fall between them.
 func (e *hostEnv) RunAsync(work, done func()) {
 	n := e.network
-	e.schedule(e.host.JobDelay+n.drawDuration(0, n.MaxJobDelay/2), func() {
+	job := e.schedule(e.host.JobDelay+n.drawDuration(0, n.MaxJobDelay/2), func() {
+		e.host.processor.chargedTime = 0
 		work()
-		e.schedule(n.drawDuration(0, n.MaxJobDelay/2), done)
+		e.schedule(e.host.processor.chargedTime+n.drawDuration(0, n.MaxJobDelay/2), done)
 	})
+	if job != nil {
+		job.isJob = true
+	}
 }
 
 func (e *hostEnv) ReportMisbehavior(peer ledger.NodeID, cause error) {
@@ -140,8 +146,12 @@ func (t *timer) IsRunning() bool { return t.scheduled != nil }
 // NewPreciseTimer implements node.Env. Every simulated timer is precise.
 func (e *hostEnv) NewPreciseTimer(fire func()) node.Timer { return e.NewTimer(fire) }
 
-// RecordLatency implements node.Env. Virtual time says nothing about speed.
-func (e *hostEnv) RecordLatency(node.Stage, time.Duration) {}
+// RecordLatency implements node.Env.
+func (e *hostEnv) RecordLatency(stage node.Stage, latency time.Duration) {
+	if e.network.OnLatency != nil {
+		e.network.OnLatency(e.host, stage, latency)
+	}
+}
 
 // InterceptResponse implements node.ResponseInterceptor.
 func (e *hostEnv) InterceptResponse(response *wire.Message, to ledger.NodeID) *wire.Message {

@@ -21,6 +21,8 @@ type event struct {
 	run func()
 	// timer is set if the event fires one.
 	timer *timer
+	// isJob is set if the event runs off the event loop.
+	isJob bool
 	// heapIndex is -1 outside the queue.
 	heapIndex int
 }
@@ -67,7 +69,7 @@ func (n *Network) cancelEvent(canceled *event) {
 }
 
 func (n *Network) cancelHostEvents(host *Host) {
-	canceled := slices.Concat(host.deferred, host.runQueue)
+	canceled := slices.Concat(host.deferred, host.processor.running, host.processor.loopQueue, host.processor.jobQueue)
 	host.deferred = nil
 	for _, queued := range n.queue {
 		if queued.owner == host {

@@ -33,10 +33,8 @@ type Host struct {
 	machine  node.Machine
 	isPaused bool
 	// deferred holds the events that became due during the pause.
-	deferred []*event
-	// runQueue holds the due events that wait for the host, each of which takes eventCost.
-	runQueue  []*event
-	eventCost time.Duration
+	deferred  []*event
+	processor processor
 	// JobDelay precedes each job of the host, as a disk that hangs would.
 	JobDelay time.Duration
 }

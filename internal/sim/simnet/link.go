@@ -128,6 +128,7 @@ func (d *direction) deliver(connection uint64, encoded []byte) {
 	if d.reverse.state != stateUp || d.reverse.connection != connection {
 		return
 	}
+	d.target.processor.chargeBytes(len(encoded))
 	message := &wire.Message{}
 	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
 		d.target.env.ReportMisbehavior(d.source.id, fmt.Errorf("decode message: %w", err))

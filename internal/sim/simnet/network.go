@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -43,6 +44,8 @@ type Network struct {
 	OnDeliver func(from, to *Host, message *wire.Message) bool
 	// OnEventEnd, if set, runs after each event of a host.
 	OnEventEnd func(host *Host)
+	// OnLatency, if set, observes every call of Env.RecordLatency.
+	OnLatency func(host *Host, stage node.Stage, latency time.Duration)
 	// Logger is the parent of the logger of each machine started afterwards. The default discards.
 	Logger *slog.Logger
 	// Failures and Misbehaviors are in order of occurrence.
