@@ -75,7 +75,7 @@ func (p *pipeline) startQueueJob(run *blockRun, stage node.Stage, work func() er
 	p.runRepeatableJob(work, func(failedRevision uint64) {
 		run.queued.failedRevision = failedRevision
 		now := p.env.Now()
-		p.env.RecordLatency(stage, now.Sub(run.queued.stageStart))
+		node.RecordBlockStage(p.env, stage, p.worker.collection.ID, run.Block.Header.Height, now.Sub(run.queued.stageStart))
 		run.queued.hasJob, run.queued.stageStart = false, now
 		p.collectResults(run)
 	})

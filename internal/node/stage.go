@@ -1,5 +1,11 @@
 package node
 
+import (
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+)
+
 // Stage is a step of a transaction's path whose latency a node records.
 type Stage string
 
@@ -33,3 +39,48 @@ const (
 	// StageStorage stores a block after its bundle was signed. For a small block without replies, that is usually part of an earlier stage.
 	StageStorage Stage = "executor/storage"
 )
+
+// SubmissionStages divides the time of one class of submissions at their origin. Each is recorded once per submission.
+type SubmissionStages struct {
+	// Batching ends when the submission leaves in a batch, Ordering when its block is delivered, and Firewall when its replies leave.
+	Batching, Ordering, Firewall Stage
+}
+
+// The classes of submissions. A read is one of a dependency. The first three belong to private collections.
+var (
+	StagesOfLocal      = newSubmissionStages("local")
+	StagesOfCrossShard = newSubmissionStages("cross_shard")
+	StagesOfLocalRead  = newSubmissionStages("local_read")
+	StagesOfShared     = newSubmissionStages("shared")
+	StagesOfSharedRead = newSubmissionStages("shared_read")
+)
+
+func newSubmissionStages(class Stage) SubmissionStages {
+	prefix := "submission/" + class
+	return SubmissionStages{prefix + "/batching", prefix + "/ordering", prefix + "/firewall"}
+}
+
+// LeaderStages divides a leader's time per block.
+type LeaderStages struct {
+	// Pacing runs from the first orderable batch to the proposal, and Notarization from there until the leader can propose again.
+	Pacing, Notarization Stage
+}
+
+// The stages of the leaders of private and of shared collections.
+var (
+	StagesOfPrivateLeader = LeaderStages{"leader/private/pacing", "leader/private/notarization"}
+	StagesOfSharedLeader  = LeaderStages{"leader/shared/pacing", "leader/shared/notarization"}
+)
+
+// BlockTracer is an Env that can tell an operator when each block finished each stage.
+type BlockTracer interface {
+	TraceStage(stage Stage, collection ledger.CollectionID, height uint64)
+}
+
+// RecordBlockStage is Env.RecordLatency for a stage that the block at height has just finished.
+func RecordBlockStage(env Env, stage Stage, collection ledger.CollectionID, height uint64, latency time.Duration) {
+	env.RecordLatency(stage, latency)
+	if tracer, isTracer := env.(BlockTracer); isTracer {
+		tracer.TraceStage(stage, collection, height)
+	}
+}

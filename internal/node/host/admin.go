@@ -80,6 +80,7 @@ func (h *host) newAdminMux() *http.ServeMux {
 		mux.Handle(pattern, handler)
 	}
 	mux.HandleFunc("POST /latency", serveFromLoop(h, h.takeLatencies, writeJSON))
+	mux.HandleFunc("POST /trace", h.serveTrace)
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)

@@ -22,6 +22,9 @@ func (h *host) Send(message *wire.Message, to ...ledger.NodeID) {
 	if h.isStopping {
 		return
 	}
+	if h.trace != nil {
+		h.trace.addMessage("send", message, to...)
+	}
 	if err := h.network.Send(message, to...); err != nil {
 		// The size and the receivers can depend on input that every replica gets, so stopping would stop all collections of the cluster.
 		h.logger.Error("dropped a message", "collection", fmt.Sprintf("%016x", message.Collection), "cause", err)

@@ -44,6 +44,8 @@ type host struct {
 
 	misbehavior map[ledger.NodeID]*misbehaviorLog
 	latencies   map[node.Stage]*stageRecord
+	// trace is nil unless an operator awaits one.
+	trace *blockTrace
 
 	isStopping bool
 	failure    error
@@ -162,6 +164,9 @@ func (h *host) flushOutput() {
 
 // HandleMessage implements transport.Handler.
 func (h *host) HandleMessage(from ledger.NodeID, message *wire.Message) {
+	if h.trace != nil {
+		h.trace.addMessage("receive", message, from)
+	}
 	if !h.isStopping {
 		h.machine.HandleMessage(from, message)
 	}

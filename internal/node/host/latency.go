@@ -14,7 +14,9 @@ const maxRecordedLatency = time.Minute
 // StageLatency summarizes one stage, in milliseconds and to within 1%.
 type StageLatency struct {
 	Count int64   `json:"count"`
+	Mean  float64 `json:"mean_ms"`
 	P50   float64 `json:"p50_ms"`
+	P90   float64 `json:"p90_ms"`
 	P99   float64 `json:"p99_ms"`
 	Max   float64 `json:"max_ms"`
 }
@@ -55,7 +57,10 @@ func (h *host) takeLatencies() map[node.Stage]StageLatency {
 	for stage, record := range h.latencies {
 		histogram := record.recent
 		getMilliseconds := func(percentile float64) float64 { return float64(histogram.ValueAtPercentile(percentile)) / 1000 }
-		summaries[stage] = StageLatency{histogram.TotalCount(), getMilliseconds(50), getMilliseconds(99), getMilliseconds(100)}
+		summaries[stage] = StageLatency{
+			Count: histogram.TotalCount(), Mean: histogram.Mean() / 1000,
+			P50: getMilliseconds(50), P90: getMilliseconds(90), P99: getMilliseconds(99), Max: getMilliseconds(100),
+		}
 		histogram.Reset()
 	}
 	return summaries

@@ -26,6 +26,7 @@ type waiter struct {
 	// forwardedCopy identifies the unverified copy of a bundle that the client has been sent, or is zero.
 	forwardedCopy uint64
 	isRemoved     bool
+	timer         submissionTimer
 }
 
 // waiters holds the unanswered submissions. No timeout removes one that executors may still
