@@ -17,7 +17,7 @@ func TestClientNamesFormatOnlyAfterReportsOrReplyShowIt(t *testing.T) {
 		expected []ledger.Format
 	}{
 		"reply": {ledger.Format2, []ledger.Format{2, 3, 3}}, "reports": {ledger.Format3, []ledger.Format{3, 3}},
-		"reports of format 4": {ledger.Format4, []ledger.Format{4, 4}}, "reports of an unknown format": {99, []ledger.Format{4, 4}},
+		"reports of format 4": {ledger.Format4, []ledger.Format{4, 4}}, "reports of an unknown format": {99, []ledger.Format{ledger.CurrentFormat, ledger.CurrentFormat}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {

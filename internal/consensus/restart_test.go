@@ -101,7 +101,7 @@ func TestSignaturesFromBeforeRestartAreRefused(t *testing.T) {
 
 func TestLeaderCannotDeclarePositionsLost(t *testing.T) {
 	f := newFixture(1)
-	extension := &wire.HeaderExtension{Restarts: []*wire.Restart{{Height: 7, NextPosition: 1000}}}
+	extension := &wire.Header{Restarts: []*wire.Restart{{Height: 7, NextPosition: 1000}}}
 	forged := require.Value(f.directory.ParseHeader(f.collection, wire.AppendEncoded(f.buildBlock(1, f.getGenesis()).Header.Encoded, extension)))
 	if f.directory.CheckExtends(forged, f.getGenesis()) == nil {
 		t.Error("a block lists a restart that its parent lacks")

@@ -99,7 +99,7 @@ func (p *pipeline) dropSalvage() {
 func (w *worker) isErasableAfterRestore(record []byte) bool {
 	var block wire.BlockRecord
 	var header wire.Header
-	return w.getBase() != nil && block.UnmarshalVTUnsafe(record) == nil && header.UnmarshalVTUnsafe(block.Header) == nil &&
+	return w.getBase() != nil && block.UnmarshalVTUnsafe(record) == nil && ledger.DecodeHeaderFields(&header, block.Header) == nil &&
 		w.collection.Restarts.ExcludesState(header.Height, header.FirstPosition-1)
 }
 

@@ -23,7 +23,7 @@ func TestDependentPassesABaseOnlyByTheSameClock(t *testing.T) {
 		"later than the correction of the step": {-year, 0, time.Hour, true},
 	} {
 		base := &wire.Snapshot{LogSeconds: uint64(start / time.Second), Base: &wire.BaseOrigin{TimestampNs: int64(start + test.schedulingError)}}
-		last := &ledger.Header{VersionRetention: &wire.VersionRetention{Seconds: 1}}
+		last := &ledger.Header{Header: wire.Header{VersionRetention: &wire.VersionRetention{Seconds: 1}}}
 		if last.TimestampNs, last.LogTimeOffsetNs = int64(start+time.Hour+test.lastError), -int64(test.lastError); test.schedulingError != 0 {
 			last.ClockEra = 1
 		}

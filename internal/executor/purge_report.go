@@ -69,7 +69,7 @@ func loadRecordOfPosition(store *records.Store, collection, firstHeight, lastHei
 		var record wire.BlockRecord
 		var header wire.Header
 		encoded, _, readErr := store.GetBlockWithoutWrites(collection, firstHeight+uint64(offset))
-		err = cmp.Or(err, readErr, record.UnmarshalVTUnsafe(encoded), header.UnmarshalVTUnsafe(record.Header))
+		err = cmp.Or(err, readErr, record.UnmarshalVTUnsafe(encoded), ledger.DecodeHeaderFields(&header, record.Header))
 		return header.FirstPosition > position
 	})
 	if err != nil || count == 0 {

@@ -79,11 +79,8 @@ func checkPositionNotLost(store *records.Store, collection, lastHeight, position
 	}
 	var record wire.BlockRecord
 	var header wire.Header
-	var extension wire.HeaderExtension
-	if err := cmp.Or(record.UnmarshalVTUnsafe(encoded), header.UnmarshalVTUnsafe(record.Header)); err != nil || !ledger.DecodeFormat(header.FormatVersion).GetRules().HasRestarts {
-		return err
-	}
-	if err = extension.UnmarshalVTUnsafe(record.Header); err == nil && ledger.Restarts(extension.Restarts).IsLost(position) {
+	err = cmp.Or(record.UnmarshalVTUnsafe(encoded), ledger.DecodeHeaderFields(&header, record.Header))
+	if err == nil && ledger.Restarts(header.Restarts).IsLost(position) {
 		err = fmt.Errorf("it follows a restore that has abandoned position %d, so the backups are from before and after that restore", position)
 	}
 	return err
@@ -107,6 +104,6 @@ func findGenesisPosition(store *records.Store, collection, lastHeight uint64) (_
 	if err := record.UnmarshalVTUnsafe(first); err != nil {
 		return 0, err
 	}
-	err = header.UnmarshalVTUnsafe(record.Header)
+	err = ledger.DecodeHeaderFields(&header, record.Header)
 	return header.FirstPosition - 1, err
 }

@@ -90,7 +90,7 @@ func (c *Collection) IsWithdrawn(change *Change) bool {
 
 // AppendSeats returns a copy of header, which adds a member, that also has the seats of its epoch.
 func AppendSeats(header *Header, seats []*Seat) *Header {
-	extended, err := decodeHeader(header.collection, wire.AppendEncoded(slices.Clip(header.Encoded), &wire.HeaderExtension{EncodedSeats: encodeSeats(seats)}))
+	extended, err := decodeHeader(header.collection, wire.AppendEncoded(slices.Clip(header.Encoded), &wire.Header{EncodedSeats: encodeSeats(seats)}))
 	if err != nil {
 		panic(fmt.Sprintf("decode a header just encoded: %v", err))
 	}
@@ -102,7 +102,7 @@ func (h *Header) CheckSeats(seats []*Seat) error {
 	if h.Change.GetAddition() == nil {
 		seats = nil
 	}
-	if !slices.EqualFunc(h.encodedSeats, encodeSeats(seats), bytes.Equal) {
+	if !slices.EqualFunc(h.EncodedSeats, encodeSeats(seats), bytes.Equal) {
 		return fmt.Errorf("block %d lists other seats than those of its epoch", h.Height)
 	}
 	return nil
@@ -191,7 +191,7 @@ func (d *Directory) listSeatsAfter(header *Header) (seats []*Seat, _ error) {
 		return nil, errors.New("it adds no member")
 	}
 	seats = append(seats, d.NewSeat(addition.Seat))
-	for _, encoded := range header.encodedSeats {
+	for _, encoded := range header.EncodedSeats {
 		seat := &wire.Seat{}
 		if err := errors.Join(seat.UnmarshalVT(encoded), d.CheckSeat(seat)); err != nil {
 			return nil, err

@@ -19,10 +19,6 @@ const (
 	MinClockStepBack = 2*MaxClockError + time.Second
 	// MaxLogTimeStep is the most that one block adds to the log time.
 	MaxLogTimeStep = 10 * time.Minute
-	// maxLogTimeDebt bounds what one clock error of any size adds to a retention period.
-	maxLogTimeDebt = time.Hour
-	// maxIndebtedStep is the most that a block adds to the log time unless it repays the whole debt.
-	maxIndebtedStep = 5 * time.Second
 	// RetryPeriod is how long after its first send a transaction may be sent again without executing twice.
 	RetryPeriod = 24 * time.Hour
 	// MaxSubmissionLifetime bounds how far ahead the expiry of a submission may be. A retry within
@@ -69,7 +65,7 @@ func (h *Header) GetClockOffset(now time.Time) time.Duration {
 
 // ChooseTimestampNs returns the timestamp that a leader whose clock shows now gives a child of parent.
 func ChooseTimestampNs(parent *Header, now time.Time) int64 {
-	if parent.GetRules().HasClockEras && parent.GetClockOffset(now) >= MinClockStepBack {
+	if parent.GetRules().HasClockEras && parent.GetClockOffset(now) >= parent.GetRules().MinClockStepBack {
 		return now.UnixNano()
 	}
 	return max(now.UnixNano(), parent.TimestampNs+1)
@@ -97,7 +93,7 @@ func CheckTimestamp(header, parent *Header, now time.Time) error {
 	offset, maxOffset := header.GetClockOffset(now), MaxClockError
 	if header.TimestampNs == parent.TimestampNs+1 {
 		// The parent may be ahead of the leader's clock, but too little for a step back.
-		maxOffset += MinClockStepBack
+		maxOffset += parent.GetRules().MinClockStepBack
 		if !parent.GetRules().HasClockEras {
 			maxOffset = math.MaxInt64
 		}
@@ -114,16 +110,17 @@ func CheckTimestamp(header, parent *Header, now time.Time) error {
 // A step back may correct a jump that has advanced the log time. With Rules.RepaysClockErrors it therefore becomes a debt,
 // which the later steps repay with at least half of their length. Corrected errors then do not accumulate.
 func deriveClock(parent *Header, timestampNs int64) (era uint32, logTimeOffsetNs, debtNs int64) {
-	if parent.Height == 0 || !parent.GetRules().HasClockEras {
+	rules := parent.GetRules()
+	if parent.Height == 0 || !rules.HasClockEras {
 		return 0, 0, 0
 	}
-	era, stepNs, debtNs := parent.ClockEra, min(timestampNs-parent.TimestampNs, int64(MaxLogTimeStep)), parent.LogTimeDebtNs
+	era, stepNs, debtNs := parent.ClockEra, min(timestampNs-parent.TimestampNs, int64(rules.MaxLogTimeStep)), parent.LogTimeDebtNs
 	if timestampNs >= parent.TimestampNs {
-		repaidNs := min(debtNs, stepNs-min((stepNs+1)/2, int64(maxIndebtedStep)))
+		repaidNs := min(debtNs, stepNs-min((stepNs+1)/2, int64(rules.MaxIndebtedStep)))
 		return era, parent.GetLogTimeNs() + stepNs - repaidNs - timestampNs, debtNs - repaidNs
 	}
 	if parent.GetRules().RepaysClockErrors {
-		debtNs += min(parent.TimestampNs-timestampNs, int64(maxLogTimeDebt)-debtNs)
+		debtNs += min(parent.TimestampNs-timestampNs, int64(rules.MaxLogTimeDebt)-debtNs)
 	}
 	return era + 1, parent.GetLogTimeNs() + 1 - timestampNs, debtNs
 }
@@ -131,7 +128,7 @@ func deriveClock(parent *Header, timestampNs int64) (era uint32, logTimeOffsetNs
 // checkClock verifies the timestamp of header against that of parent, and the fields that follow from the two.
 func checkClock(header, parent *Header) error {
 	isStepBack := parent.GetRules().HasClockEras && header.TimestampNs > 0 &&
-		header.TimestampNs <= parent.TimestampNs-int64(MinClockStepBack)
+		header.TimestampNs <= parent.TimestampNs-int64(parent.GetRules().MinClockStepBack)
 	if header.TimestampNs <= parent.TimestampNs && !isStepBack {
 		return fmt.Errorf("timestamp of block %d is not after its parent's", header.Height)
 	}

@@ -108,7 +108,7 @@ func TestCorrectedClockErrorsDoNotAccumulate(t *testing.T) {
 					t.Errorf("with an error of %v each %v, %v of log time pass in %v", sign*clockError, interval, logTime, RetryPeriod)
 				}
 			}
-			if logTime := measureLogTime(Format4, 2*RetryPeriod/3, sign*clockError); logTime < RetryPeriod-maxLogTimeDebt {
+			if logTime := measureLogTime(Format4, 2*RetryPeriod/3, sign*clockError); logTime < RetryPeriod-Format4.GetRules().MaxLogTimeDebt {
 				t.Errorf("with one error of %v, only %v of log time pass in %v", sign*clockError, logTime, RetryPeriod)
 			}
 		}

@@ -17,7 +17,8 @@ const (
 	Format2       Format = 2
 	Format3       Format = 3
 	Format4       Format = 4
-	CurrentFormat        = Format4
+	Format5       Format = 5
+	CurrentFormat        = Format(wire.CurrentVersion)
 )
 
 // Encode returns the value of a format_version field. Format 1 predates that field, so its value is zero.
@@ -38,17 +39,25 @@ func checkFormatVersion(version uint32) error {
 	return nil
 }
 
-// SetDescriptorFormat makes descriptor start its collection in format.
+// SetDescriptorFormat makes descriptor start its collection in format. A released client refuses a profile with a format that
+// it does not know, so each field states at most the newest format of the first release that reads it.
 func SetDescriptorFormat(descriptor *wire.Descriptor, format Format) {
-	descriptor.FormatVersion, descriptor.LaterFormatVersion = min(format, Format3).Encode(), format.EncodeIfAbove3()
+	descriptor.FormatVersion, descriptor.LaterFormatVersion = min(format, Format3).Encode(), min(format, Format4).EncodeIfAbove3()
+	if descriptor.LatestFormatVersion = 0; format > Format4 {
+		descriptor.LatestFormatVersion = format.Encode()
+	}
 }
 
 // DecodeDescriptorFormat is the inverse of SetDescriptorFormat.
 func DecodeDescriptorFormat(descriptor *wire.Descriptor) Format {
-	if format := DecodeFormat(descriptor.FormatVersion); format != Format3 {
-		return format
+	format := DecodeFormat(descriptor.FormatVersion)
+	if format == Format3 {
+		format = max(format, Format(descriptor.LaterFormatVersion))
 	}
-	return max(Format3, Format(descriptor.LaterFormatVersion))
+	if format == Format4 {
+		format = max(format, Format(descriptor.LatestFormatVersion))
+	}
+	return format
 }
 
 // EncodeIfAbove3 returns the value of a field that v0.3.0 does not know, and that is therefore zero for its formats.
@@ -61,7 +70,7 @@ func (f Format) EncodeIfAbove3() uint32 {
 
 // GetWireVersion returns the first supported wire version whose programs know the format.
 func (f Format) GetWireVersion() wire.ProtocolVersion {
-	return wire.ProtocolVersion(min(max(f, Format2), CurrentFormat))
+	return max(wire.ProtocolVersion(min(f, CurrentFormat)), wire.OldestVersion)
 }
 
 // GetFormat returns the format of the block.

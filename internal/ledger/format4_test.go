@@ -39,10 +39,10 @@ func TestClosureCannotRaiseFormatAbove3(t *testing.T) {
 	checkError(t, err, "only a format change")
 }
 
-func TestDescriptorNamesAtMostFormat3InTheFieldThatEarlierClientsCheck(t *testing.T) {
+func TestDescriptorNamesOnlyKnownFormatsInTheFieldsThatReleasedClientsCheck(t *testing.T) {
 	for format := ledger.Format1; format <= ledger.CurrentFormat; format++ {
 		descriptor := &wire.Descriptor{}
-		if ledger.SetDescriptorFormat(descriptor, format); ledger.DecodeDescriptorFormat(descriptor) != format || descriptor.FormatVersion > 3 {
+		if ledger.SetDescriptorFormat(descriptor, format); ledger.DecodeDescriptorFormat(descriptor) != format || descriptor.FormatVersion > 3 || descriptor.LaterFormatVersion > 4 {
 			t.Errorf("the descriptor of format %d is %v", format, descriptor)
 		}
 	}

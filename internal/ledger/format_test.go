@@ -83,7 +83,7 @@ func TestEarlierOutcomesLastUntilTheirRetentionEnds(t *testing.T) {
 		logSeconds   int64
 		expected     bool
 	}{{0, 5, false}, {1000, 1000, true}, {1000, lastSeconds, true}, {1000, lastSeconds + 1, false}} {
-		header := &ledger.Header{FormatStartLogSeconds: test.startSeconds}
+		header := &ledger.Header{Header: wire.Header{FormatStartLogSeconds: test.startSeconds}}
 		if header.TimestampNs = test.logSeconds * int64(time.Second); header.HasEarlierOutcomes() != test.expected {
 			t.Errorf("HasEarlierOutcomes is wrong for %+v", test)
 		}

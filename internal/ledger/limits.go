@@ -1,5 +1,7 @@
 package ledger
 
+import "time"
+
 // Limits of the topology.
 const (
 	MaxCompanyID  = 1023
@@ -25,8 +27,6 @@ const (
 	MaxTransactionsPerSubmission = 256
 	MaxBatchBytes                = MaxSubmissionBytes + 1<<10
 	MaxTransactionsPerBatch      = 2048
-	MaxBlockBytes                = 4 << 20
-	MaxTransactionsPerBlock      = 16384
 	MaxBatchesPerBlock           = 2048
 	// MaxFormat2AddedDependencies bounds the dependencies that a collection gains after its descriptor, without Rules.HasLongVectors.
 	MaxFormat2AddedDependencies = 128
@@ -34,4 +34,14 @@ const (
 	MaxVectorLength = 4096 + MaxFormat2AddedDependencies
 	// MaxMessageBytes bounds a frame on any link, except for Collection.ComputeMaxReleaseBytes.
 	MaxMessageBytes = 32 << 20
+)
+
+// Each of these is the highest value that any format gives the field of HeaderNumbers with its name. They size buffers and timeouts.
+const (
+	MaxBlockBytes           = 4 << 20
+	MaxTransactionsPerBlock = 16384
+	MaxBlocksPerCheckpoint  = 256
+	CheckpointTimeout       = 10 * time.Second
+	MinPinnedBytes          = 128 << 10
+	BlockOverheadBytes      = 1 << 10
 )

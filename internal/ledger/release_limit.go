@@ -2,15 +2,16 @@ package ledger
 
 import "encoding/binary"
 
-// maxBundleVectorEntries bounds a block's transactions times its dependencies, with Rules.HasLongVectors.
+// maxBundleVectorEntries is the highest Rules.MaxBundleVectorEntries.
 const maxBundleVectorEntries = 256 * MaxTransactionsPerBlock
 
 // ComputeMaxTransactionCount returns the limit of a child of h. Any batch fits.
 func (h *Header) ComputeMaxTransactionCount() int {
-	if !h.GetRules().HasLongVectors {
-		return MaxTransactionsPerBlock
+	rules := h.GetRules()
+	if !rules.HasLongVectors {
+		return rules.MaxTransactionsPerBlock
 	}
-	return min(max(maxBundleVectorEntries/(len(h.Dependencies)+1), MaxTransactionsPerBatch), MaxTransactionsPerBlock)
+	return min(max(rules.MaxBundleVectorEntries/(len(h.Dependencies)+1), MaxTransactionsPerBatch), rules.MaxTransactionsPerBlock)
 }
 
 // ComputeMaxVectorBytes bounds the dependency vectors in one bundle. Every reply has a vector, which no budget charges.

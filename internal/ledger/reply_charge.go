@@ -3,13 +3,11 @@ package ledger
 import "pinegate.example/cordon/internal/wire"
 
 // An executor keeps replies until a checkpoint covers them, and a small request can have a large reply. Since format 2,
-// a block therefore adds its fixed charge to LogBytes once more for each reservedBytesPerCharge of reserved results.
+// a block therefore adds its fixed charge to LogBytes once more for each Rules.ReservedBytesPerCharge of reserved results.
 // One checkpoint interval then has about 256 MiB of results at most.
-const (
-	reservedBytesPerCharge = 1 << 20
-	// maxCountedReservedBytes is the budget for the results in one bundle.
-	maxCountedReservedBytes = 16 << 20
-)
+
+// maxCountedReservedBytes is the budget for the results in one bundle.
+const maxCountedReservedBytes = 16 << 20
 
 // Each BytesPerEncapsulation of a reservation cost every executor a key exchange, and add only 32 bytes to the block.
 const (
@@ -24,12 +22,13 @@ func addReservedBytes(a, b uint32) uint32 {
 }
 
 func countReplyCharges(header *wire.Header) uint64 {
-	if !DecodeFormat(header.FormatVersion).GetRules().HasReplyReservations {
+	rules := getHeaderRules(header)
+	if !rules.HasReplyReservations {
 		return 0
 	}
 	var reservedBytes uint32
 	for _, summary := range header.Sections {
 		reservedBytes = addReservedBytes(reservedBytes, summary.ReservedBytes)
 	}
-	return uint64(reservedBytes / reservedBytesPerCharge)
+	return uint64(reservedBytes / rules.ReservedBytesPerCharge)
 }

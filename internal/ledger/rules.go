@@ -1,17 +1,54 @@
 package ledger
 
+import "time"
+
+// HeaderNumbers are the numbers of a format that decide whether a header is valid, and whether it is a checkpoint.
+type HeaderNumbers struct {
+	MaxBlockBytes           uint64
+	MaxTransactionsPerBlock int
+	// MaxBundleVectorEntries bounds a block's transactions times its dependencies, with HasLongVectors.
+	MaxBundleVectorEntries int
+
+	// MaxBlocksPerCheckpoint sets the fixed charge that each block adds to LogBytes.
+	MaxBlocksPerCheckpoint uint64
+	// ReservedBytesPerCharge of reserved results add the fixed charge once more, with HasReplyReservations.
+	ReservedBytesPerCharge uint32
+	// TransactionWork is the work of one transaction. SessionWork is the key exchange for each BytesPerEncapsulation
+	// of submissions and of reserved results. Declared steps count as reserved bytes, which makes each about 18 ns.
+	TransactionWork, SessionWork time.Duration
+	// CheckpointWork fills a checkpoint interval, with ChargesWork.
+	CheckpointWork time.Duration
+
+	// A checkpoint is due CheckpointTimeout after the blocks since the last one have reached MinPinnedBytes, with HasTimedCheckpoints.
+	CheckpointTimeout time.Duration
+	MinPinnedBytes    uint64
+	// BlockOverheadBytes is a filter's memory for a block's attestations, bookkeeping and release.
+	BlockOverheadBytes uint64
+
+	// MinClockStepBack and MaxLogTimeStep apply with HasClockEras. The constants of the same names describe them.
+	MinClockStepBack, MaxLogTimeStep time.Duration
+	// MaxLogTimeDebt bounds what one clock error of any size adds to a retention period, with RepaysClockErrors.
+	MaxLogTimeDebt time.Duration
+	// MaxIndebtedStep is the most that a block adds to the log time unless it repays the whole debt.
+	MaxIndebtedStep time.Duration
+}
+
 // Rules names everything in which the validity or the execution of a block depends on its format. Code tests a field
 // of the block's Rules, and never compares formats.
 //
 // Executors sign their results, so the rules of a released format never change. A new behavior gets a new field,
 // which only the unreleased format sets. Each format's value is in its own file. The values are read-only.
 type Rules struct {
+	HeaderNumbers
+
 	// Ordering.
 
 	// AcceptsSubmissions: orderers admit new submissions. Without it, a log only drains and changes its format.
 	AcceptsSubmissions bool
-	// HasHeaderExtension: a header also has the fields of wire.HeaderExtension.
+	// HasHeaderExtension: a header also has the fields of wire.Format3Header.
 	HasHeaderExtension bool
+	// HasSingleHeaderMessage: a header decodes as wire.Header alone, and has all of its fields.
+	HasSingleHeaderMessage bool
 	// HasMembershipChanges: a change may remove members or close the collection.
 	HasMembershipChanges bool
 	// HasClockEras: a timestamp may step back, which starts a clock era and expires earlier submissions.
@@ -186,6 +223,7 @@ type Rules struct {
 
 var rulesByFormat = [CurrentFormat + 1]*Rules{
 	Format1: new(buildFormat1Rules()), Format2: new(buildFormat2Rules()), Format3: new(buildFormat3Rules()), Format4: new(buildFormat4Rules()),
+	Format5: new(buildFormat5Rules()),
 }
 
 // GetRules returns the rules of the format. Parsers reject an unknown format. So that an unchecked field cannot cause a

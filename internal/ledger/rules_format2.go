@@ -1,8 +1,15 @@
 package ledger
 
+import "time"
+
 // buildFormat2Rules returns the rules of v0.2.0. They are released, and must not change.
 func buildFormat2Rules() Rules {
+	numbers := buildFormat1Rules().HeaderNumbers
+	numbers.ReservedBytesPerCharge = 1 << 20
+	numbers.TransactionWork, numbers.SessionWork = 30*time.Microsecond, 100*time.Microsecond
+	numbers.MinClockStepBack, numbers.MaxLogTimeStep = 61*time.Second, 10*time.Minute
 	return Rules{
+		HeaderNumbers:             numbers,
 		AcceptsSubmissions:        true,
 		HasClockEras:              true,
 		HasReplyReservations:      true,

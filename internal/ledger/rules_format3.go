@@ -1,8 +1,14 @@
 package ledger
 
+import "time"
+
 // buildFormat3Rules returns the rules of v0.3.0. They are released, and must not change.
 func buildFormat3Rules() Rules {
 	rules := buildFormat2Rules()
+
+	rules.MaxBundleVectorEntries = 256 * 16384
+	rules.CheckpointWork = 1500 * time.Millisecond
+	rules.CheckpointTimeout, rules.MinPinnedBytes, rules.BlockOverheadBytes = 10*time.Second, 128<<10, 1<<10
 
 	// Ordering.
 	rules.HasHeaderExtension = true

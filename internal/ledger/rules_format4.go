@@ -1,9 +1,12 @@
 package ledger
 
-// buildFormat4Rules returns the rules of the unreleased format, in the order of the fields of Rules.
-// MinClientFormat stays at Format3, so that clients of v0.3.0 keep working.
+import "time"
+
+// buildFormat4Rules returns the rules of v0.4.0. They are released, and must not change.
 func buildFormat4Rules() Rules {
 	rules := buildFormat3Rules()
+
+	rules.MaxLogTimeDebt, rules.MaxIndebtedStep = time.Hour, 5*time.Second
 
 	// Ordering.
 	rules.RetainsAfterClosure = true
@@ -16,8 +19,6 @@ func buildFormat4Rules() Rules {
 	rules.HasVersionHolds = true
 	rules.HasJoiningMembers = true
 	rules.RecordsDependencySplits = true
-
-	// Decryption and authentication.
 
 	// Outcomes and retries.
 	rules.ChecksVersionsFirst = true
@@ -37,8 +38,6 @@ func buildFormat4Rules() Rules {
 	rules.ProtectsFromPurges = true
 	rules.LimitsVersionsByTimestamp = true
 	rules.StoresOnlyLiteralRejections = true
-
-	// Block records and replies.
 
 	return rules
 }

@@ -12,11 +12,11 @@ import (
 // See docs/internals/membership.md, "Late members".
 
 // HoldsVersions reports whether the block keeps the earliest position from moving.
-func (h *Header) HoldsVersions() bool { return h.versionHoldCount%2 == 1 }
+func (h *Header) HoldsVersions() bool { return h.VersionHoldCount%2 == 1 }
 
 // ToggleVersionHold returns a copy of header, which is a new child of parent, that starts or ends a hold.
 func ToggleVersionHold(header, parent *Header) *Header {
-	encoded := wire.AppendEncoded(slices.Clip(header.Encoded), &wire.HoldExtension{VersionHoldCount: parent.versionHoldCount + 1})
+	encoded := wire.AppendEncoded(slices.Clip(header.Encoded), &wire.Header{VersionHoldCount: parent.VersionHoldCount + 1})
 	toggled, err := decodeHeader(header.collection, encoded)
 	if err == nil {
 		err = toggled.ResolveVector(parent)
@@ -27,19 +27,9 @@ func ToggleVersionHold(header, parent *Header) *Header {
 	return toggled
 }
 
-func (h *Header) decodeVersionHold() error {
-	var extension wire.HoldExtension
-	if !h.GetRules().HasVersionHolds {
-		return nil
-	}
-	err := extension.UnmarshalVTUnsafe(h.Encoded)
-	h.versionHoldCount = extension.VersionHoldCount
-	return err
-}
-
 func checkVersionHold(header, parent *Header) error {
-	if header.versionHoldCount-parent.versionHoldCount > 1 {
-		return fmt.Errorf("block %d has the hold count %d, and its parent %d", header.Height, header.versionHoldCount, parent.versionHoldCount)
+	if header.VersionHoldCount-parent.VersionHoldCount > 1 {
+		return fmt.Errorf("block %d has the hold count %d, and its parent %d", header.Height, header.VersionHoldCount, parent.VersionHoldCount)
 	}
 	return nil
 }

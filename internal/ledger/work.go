@@ -7,14 +7,6 @@ import (
 )
 
 // The work of a block is the nominal time that one core of an executor needs for what its header declares.
-const (
-	transactionWork = 30 * time.Microsecond
-	// sessionWork is the key exchange for each BytesPerEncapsulation of submissions and of reserved results.
-	// Declared steps count as reserved bytes, which makes each about 18 ns.
-	sessionWork = 100 * time.Microsecond
-	// checkpointWork is the work that fills a checkpoint interval.
-	checkpointWork = 1500 * time.Millisecond
-)
 
 func getMaxReservedBytes(section *wire.SectionSummary) int {
 	if section.GetReservedBytes() >= maxCountedReservedBytes {
@@ -23,18 +15,19 @@ func getMaxReservedBytes(section *wire.SectionSummary) int {
 	return int(section.GetReservedBytes())
 }
 
-func computeSectionWork(section *wire.SectionSummary) time.Duration {
+func (r *Rules) computeSectionWork(section *wire.SectionSummary) time.Duration {
 	sessionCount := CountRequiredEncapsulations(int(section.GetByteCount()) + getMaxReservedBytes(section))
-	return time.Duration(section.GetTransactionCount())*transactionWork + time.Duration(sessionCount)*sessionWork
+	return time.Duration(section.GetTransactionCount())*r.TransactionWork + time.Duration(sessionCount)*r.SessionWork
 }
 
 // ComputeShardWork returns the work of the block for an executor of shard.
 func (h *Header) ComputeShardWork(shard int) time.Duration {
-	return computeSectionWork(h.Sections[shard]) + computeSectionWork(h.Sections[len(h.Sections)-1])
+	rules := h.GetRules()
+	return rules.computeSectionWork(h.Sections[shard]) + rules.computeSectionWork(h.Sections[len(h.Sections)-1])
 }
 
 // ComputeWork returns the work of the block for the shard that has the most.
-func (h *Header) ComputeWork() time.Duration { return computeMaxShardWork(h.Sections) }
+func (h *Header) ComputeWork() time.Duration { return h.GetRules().computeMaxShardWork(h.Sections) }
 
 // ComputeByteWork returns the part of ComputeWork that the submitted bytes cause, for the shard that has the most.
 func (h *Header) ComputeByteWork() time.Duration {
@@ -43,15 +36,15 @@ func (h *Header) ComputeByteWork() time.Duration {
 		byteCount = max(byteCount, uint64(section.GetByteCount()))
 	}
 	byteCount += uint64(h.Sections[len(h.Sections)-1].GetByteCount())
-	return time.Duration(byteCount) * sessionWork / BytesPerEncapsulation
+	return time.Duration(byteCount) * h.GetRules().SessionWork / BytesPerEncapsulation
 }
 
-func computeMaxShardWork(sections []*wire.SectionSummary) (work time.Duration) {
+func (r *Rules) computeMaxShardWork(sections []*wire.SectionSummary) (work time.Duration) {
 	for index, section := range sections {
 		if isCross := index == len(sections)-1; isCross {
-			work += computeSectionWork(section)
+			work += r.computeSectionWork(section)
 		} else {
-			work = max(work, computeSectionWork(section))
+			work = max(work, r.computeSectionWork(section))
 		}
 	}
 	return work
@@ -59,8 +52,9 @@ func computeMaxShardWork(sections []*wire.SectionSummary) (work time.Duration) {
 
 // countWorkCharges returns how many fixed charges a block's work is worth, so that checkpoints show the executors' progress.
 func countWorkCharges(header *wire.Header) uint64 {
-	if !DecodeFormat(header.FormatVersion).GetRules().ChargesWork {
+	rules := getHeaderRules(header)
+	if !rules.ChargesWork {
 		return 0
 	}
-	return uint64(computeMaxShardWork(header.Sections) * MaxBlocksPerCheckpoint / checkpointWork)
+	return uint64(rules.computeMaxShardWork(header.Sections) * time.Duration(rules.MaxBlocksPerCheckpoint) / rules.CheckpointWork)
 }

@@ -51,7 +51,7 @@ func CheckRecordOrigin(
 func checkBlockOrigin(encoded []byte, collection *ledger.Collection, cluster ledger.ClusterID) error {
 	var record wire.BlockRecord
 	var header wire.Header
-	if record.UnmarshalVTUnsafe(encoded) != nil || header.UnmarshalVTUnsafe(record.Header) != nil {
+	if record.UnmarshalVTUnsafe(encoded) != nil || ledger.DecodeHeaderFields(&header, record.Header) != nil {
 		return fmt.Errorf("%w: block record", kv.ErrCorrupt)
 	}
 	if header.Height == 1 && !bytes.Equal(header.ParentHash, collection.GenesisHash[:]) {

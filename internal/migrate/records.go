@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
@@ -235,7 +236,7 @@ func (c *conversion) convertBlocks(ctx context.Context, reached *wire.ExecutorPr
 func (c *conversion) convertBlock(encoded []byte, reached, target *wire.ExecutorProgress) error {
 	var record wire.BlockRecord
 	var header wire.Header
-	isValid := record.UnmarshalVTUnsafe(encoded) == nil && header.UnmarshalVTUnsafe(record.Header) == nil
+	isValid := record.UnmarshalVTUnsafe(encoded) == nil && ledger.DecodeHeaderFields(&header, record.Header) == nil
 	if !isValid || !bytes.Equal(record.PreviousDigest, reached.Digest) || record.Sequence-reached.Sequence > 2 {
 		return fmt.Errorf("%w: the record of block %d does not follow its parent", kv.ErrCorrupt, reached.Height+1)
 	}

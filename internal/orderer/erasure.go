@@ -1,6 +1,7 @@
 package orderer
 
 import (
+	"bytes"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -88,7 +89,7 @@ func (l *collectionLog) needsErasure() bool {
 func (l *collectionLog) readHeaderFields(height uint64) *wire.Header {
 	header := &wire.Header{}
 	encoded, found, err := l.disk.GetRecord(l.store.buildKey(keyCommit), height)
-	if err != nil || !found || header.UnmarshalVT(encoded) != nil {
+	if err != nil || !found || ledger.DecodeHeaderFields(header, bytes.Clone(encoded)) != nil {
 		return nil
 	}
 	return header
@@ -115,8 +116,5 @@ func (l *collectionLog) noteSweep(closedCount, segmentCount int) {
 
 // allowedPurgesAt is false for a block that cannot be read.
 func (l *collectionLog) allowedPurgesAt(height uint64) bool {
-	var extension wire.HeaderExtension
-	header := l.readHeaderFields(height)
-	return header != nil && ledger.DecodeFormat(header.FormatVersion).GetRules().HasVersionRetention &&
-		extension.UnmarshalVT(header.ProtoReflect().GetUnknown()) == nil && len(extension.VersionRetention.GetPurgingCompanies()) > 0
+	return len(l.readHeaderFields(height).GetVersionRetention().GetPurgingCompanies()) > 0
 }

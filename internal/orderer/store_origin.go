@@ -20,7 +20,7 @@ func CheckStoreOrigin(store kv.Store, directory *ledger.Directory) error {
 			return err
 		}
 		var header wire.Header
-		if err := header.UnmarshalVTUnsafe(entry.Value); err != nil {
+		if err := ledger.DecodeHeaderFields(&header, entry.Value); err != nil {
 			return markInconsistent(err)
 		}
 		if found && !bytes.Equal(header.ParentHash, collection.GenesisHash[:]) {
@@ -180,7 +180,7 @@ func readFormat1Block(store kv.Store, collection ledger.CollectionID, height uin
 	block := &format1Block{hasCertificate: certificate.Version == versionBlockCertificate, hasSection: map[int]bool{}}
 	block.isDelivered = attestations.Version == height
 	var stored wire.Block
-	err = errors.Join(contentErr, certificateErr, attestationsErr, block.header.UnmarshalVT(commit.Value),
+	err = errors.Join(contentErr, certificateErr, attestationsErr, ledger.DecodeHeaderFields(&block.header, bytes.Clone(commit.Value)),
 		stored.UnmarshalVTUnsafe(content.Value), block.delivery.UnmarshalVT(attestations.Value))
 	for _, encoded := range stored.Batches {
 		var batch wire.Batch

@@ -20,13 +20,15 @@ var (
 	version2Schema string
 	//go:embed wire_version3.txt
 	version3Schema string
+	//go:embed wire_version4.txt
+	version4Schema string
 )
 
 // wireSchema holds the field or value numbers that a release knows, by the name of their message or enum.
 type wireSchema map[protoreflect.Name][]string
 
 var getReleasedSchemas = sync.OnceValue(func() map[wire.ProtocolVersion]wireSchema {
-	return map[wire.ProtocolVersion]wireSchema{wire.Version2: parseWireSchema(version2Schema), wire.Version3: parseWireSchema(version3Schema)}
+	return map[wire.ProtocolVersion]wireSchema{wire.Version2: parseWireSchema(version2Schema), wire.Version3: parseWireSchema(version3Schema), wire.Version4: parseWireSchema(version4Schema)}
 })
 
 func parseWireSchema(text string) wireSchema {

@@ -163,7 +163,7 @@ func buildFrame(message *wire.Message) []byte {
 // dialRaw presents identity at address, greets with sequence, and returns the acceptor's verdict.
 func dialRaw(t *testing.T, address string, identity *wire.TlsIdentity, sequence byte) (conn *tls.Conn, verdict byte, err error) {
 	t.Helper()
-	return dialWithProtocol(t, address, identity, sequence, "cordon/4")
+	return dialWithProtocol(t, address, identity, sequence, "cordon/5")
 }
 
 func dialWithProtocol(t *testing.T, address string, identity *wire.TlsIdentity, sequence byte, protocol string) (conn *tls.Conn, verdict byte, err error) {

@@ -56,7 +56,7 @@ func greetFrom(t *testing.T, source, address string, identity *wire.TlsIdentity)
 	dialer := &net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.MustParseAddrPort(source + ":0"))}
 	conn, err := tls.DialWithDialer(dialer, "tcp", address, &tls.Config{
 		Certificates:       []tls.Certificate{{Certificate: [][]byte{identity.Certificate}, PrivateKey: key}},
-		NextProtos:         []string{"cordon/4"},
+		NextProtos:         []string{"cordon/5"},
 		InsecureSkipVerify: true, //nolint:gosec // The acceptor is under test.
 	})
 	requireNoError(t, err)

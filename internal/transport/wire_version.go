@@ -13,7 +13,16 @@ import (
 
 // protocolNames has the ALPN names of the wire versions, descending from wire.CurrentVersion.
 // An acceptor selects the first of its own that the dialer offers.
-var protocolNames = []string{"cordon/4", "cordon/3", "cordon/2"}
+var protocolNames = func() (names []string) {
+	for version := wire.CurrentVersion; version >= wire.OldestVersion; version-- {
+		names = append(names, formatProtocolName(version))
+	}
+	return names
+}()
+
+func formatProtocolName(version wire.ProtocolVersion) string {
+	return fmt.Sprintf("cordon/%d", version)
+}
 
 // alertNoApplicationProtocol is the TLS alert of an acceptor that supports none of the offered names.
 const alertNoApplicationProtocol tls.AlertError = 120
@@ -26,7 +35,7 @@ func decodeWireVersion(protocolName string) wire.ProtocolVersion {
 	if index := slices.Index(protocolNames, protocolName); index >= 0 {
 		return wire.CurrentVersion - wire.ProtocolVersion(index)
 	}
-	return wire.Version2
+	return wire.OldestVersion
 }
 
 // checkWireVersion refuses a node of the own company whose program does not know the format that the company has approved.

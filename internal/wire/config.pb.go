@@ -550,10 +550,12 @@ type Descriptor struct {
 	GenesisMacs [][]byte `protobuf:"bytes,5,rep,name=genesis_macs,json=genesisMacs,proto3" json:"genesis_macs,omitempty"`
 	// The format of the genesis and of key epoch 0, but at most 3. Zero means format 1.
 	FormatVersion uint32 `protobuf:"varint,6,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	// That format, if it is above 3. Clients of v0.3.0 ignore this field, and would refuse a higher format_version.
+	// That format, if it is above 3, but at most 4. Clients of v0.4.0 would refuse a higher value.
 	LaterFormatVersion uint32 `protobuf:"varint,7,opt,name=later_format_version,json=laterFormatVersion,proto3" json:"later_format_version,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// That format, if it is above 4.
+	LatestFormatVersion uint32 `protobuf:"varint,8,opt,name=latest_format_version,json=latestFormatVersion,proto3" json:"latest_format_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Descriptor) Reset() {
@@ -631,6 +633,13 @@ func (x *Descriptor) GetFormatVersion() uint32 {
 func (x *Descriptor) GetLaterFormatVersion() uint32 {
 	if x != nil {
 		return x.LaterFormatVersion
+	}
+	return 0
+}
+
+func (x *Descriptor) GetLatestFormatVersion() uint32 {
+	if x != nil {
+		return x.LatestFormatVersion
 	}
 	return 0
 }
@@ -3033,7 +3042,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x16ReleaseKeyAnnouncement\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1d\n" +
 	"\n" +
-	"share_keys\x18\x02 \x03(\fR\tshareKeys\"\x8e\x02\n" +
+	"share_keys\x18\x02 \x03(\fR\tshareKeys\"\xc2\x02\n" +
 	"\n" +
 	"Descriptor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
@@ -3043,7 +3052,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"public_key\x18\x04 \x01(\fR\tpublicKey\x12!\n" +
 	"\fgenesis_macs\x18\x05 \x03(\fR\vgenesisMacs\x12%\n" +
 	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\x120\n" +
-	"\x14later_format_version\x18\a \x01(\rR\x12laterFormatVersion\"\xbc\x01\n" +
+	"\x14later_format_version\x18\a \x01(\rR\x12laterFormatVersion\x122\n" +
+	"\x15latest_format_version\x18\b \x01(\rR\x13latestFormatVersion\"\xbc\x01\n" +
 	"\x04Seat\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12!\n" +

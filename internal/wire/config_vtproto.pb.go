@@ -488,6 +488,11 @@ func (m *Descriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LatestFormatVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestFormatVersion))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.LaterFormatVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LaterFormatVersion))
 		i--
@@ -2953,6 +2958,9 @@ func (m *Descriptor) SizeVT() (n int) {
 	if m.LaterFormatVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LaterFormatVersion))
 	}
+	if m.LatestFormatVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestFormatVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5263,6 +5271,25 @@ func (m *Descriptor) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LaterFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestFormatVersion", wireType)
+			}
+			m.LatestFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestFormatVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12445,6 +12472,25 @@ func (m *Descriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LaterFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestFormatVersion", wireType)
+			}
+			m.LatestFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestFormatVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

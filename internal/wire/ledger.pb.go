@@ -153,7 +153,8 @@ func (x *Envelope) GetClockEra() uint32 {
 	return 0
 }
 
-// EnvelopeExtension holds the fields of an envelope since format 3. See HeaderExtension.
+// EnvelopeExtension holds the fields of an envelope since format 3, and decodes from the same bytes as Envelope.
+// They are not in Envelope, because a committed envelope of an earlier format may have any content under these numbers.
 type EnvelopeExtension struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The format whose rules the client expects. A block of a later format does not execute the submission.
@@ -450,6 +451,7 @@ func (x *Batch) GetRecoverySignature() []byte {
 }
 
 // Header is one link of a collection's total order. Its hash is over its encoding.
+// Decode it with ledger.DecodeHeaderFields, which ignores the fields that the header's format lacks.
 type Header struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Collection    uint64                 `protobuf:"fixed64,1,opt,name=collection,proto3" json:"collection,omitempty"`
@@ -483,8 +485,30 @@ type Header struct {
 	PeriodMs uint32 `protobuf:"varint,26,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`
 	// Since format 2: how far the timestamp is ahead of the leader's clock. It is unverified, and only repays step debt.
 	TimestampLeadMs uint32 `protobuf:"varint,27,opt,name=timestamp_lead_ms,json=timestampLeadMs,proto3" json:"timestamp_lead_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The log time of the block that changed the format, or zero if the collection started in its format.
+	FormatStartLogSeconds uint64 `protobuf:"varint,28,opt,name=format_start_log_seconds,json=formatStartLogSeconds,proto3" json:"format_start_log_seconds,omitempty"`
+	// The block's log time has reached its parent's checkpoint_due_ns, so it causes a checkpoint.
+	IsTimedCheckpoint bool `protobuf:"varint,35,opt,name=is_timed_checkpoint,json=isTimedCheckpoint,proto3" json:"is_timed_checkpoint,omitempty"`
+	// The size of the blocks since the last checkpoint, up to 128 KiB.
+	PinnedBytes uint64 `protobuf:"varint,36,opt,name=pinned_bytes,json=pinnedBytes,proto3" json:"pinned_bytes,omitempty"`
+	// Zero, or 10 s after the log time at which pinned_bytes reached its maximum.
+	CheckpointDueNs int64 `protobuf:"varint,37,opt,name=checkpoint_due_ns,json=checkpointDueNs,proto3" json:"checkpoint_due_ns,omitempty"`
+	// Absent while the collection is open and has the members of its descriptor.
+	Membership *Membership `protobuf:"bytes,33,opt,name=membership,proto3" json:"membership,omitempty"`
+	// Only in a block that adds a member: the seats of the epoch that it ends. The new member reads no earlier block.
+	EncodedSeats [][]byte `protobuf:"bytes,32,rep,name=encoded_seats,json=encodedSeats,proto3" json:"encoded_seats,omitempty"`
+	// In place of dependency_heights, dependency_positions and added_dependencies. A header without it is self-contained.
+	VectorDelta *VectorDelta `protobuf:"bytes,38,opt,name=vector_delta,json=vectorDelta,proto3" json:"vector_delta,omitempty"`
+	// Every restart of the log through this block, oldest first.
+	Restarts []*Restart `protobuf:"bytes,39,rep,name=restarts,proto3" json:"restarts,omitempty"`
+	// That of the last change that has one.
+	VersionRetention *VersionRetention `protobuf:"bytes,34,opt,name=version_retention,json=versionRetention,proto3" json:"version_retention,omitempty"`
+	// Since format 4: the time by which the timestamp has stepped back, and which the log time has yet to lose.
+	LogTimeDebtNs int64 `protobuf:"varint,40,opt,name=log_time_debt_ns,json=logTimeDebtNs,proto3" json:"log_time_debt_ns,omitempty"`
+	// Since format 4: the number of blocks through this one that have started or ended a hold. While it is odd, the earliest position does not move.
+	VersionHoldCount uint64 `protobuf:"varint,41,opt,name=version_hold_count,json=versionHoldCount,proto3" json:"version_hold_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -650,211 +674,77 @@ func (x *Header) GetTimestampLeadMs() uint32 {
 	return 0
 }
 
-// HeaderExtension holds the fields of a header since format 3, and decodes from the same bytes as Header.
-// They are not in Header, because a committed header of an earlier format may have any content under these numbers.
-type HeaderExtension struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The log time of the block that changed the format, or zero if the collection started in its format.
-	FormatStartLogSeconds uint64 `protobuf:"varint,28,opt,name=format_start_log_seconds,json=formatStartLogSeconds,proto3" json:"format_start_log_seconds,omitempty"`
-	// The block's log time has reached its parent's checkpoint_due_ns, so it causes a checkpoint.
-	TimedCheckpoint bool `protobuf:"varint,35,opt,name=timed_checkpoint,json=timedCheckpoint,proto3" json:"timed_checkpoint,omitempty"`
-	// The size of the blocks since the last checkpoint, up to 128 KiB.
-	PinnedBytes uint64 `protobuf:"varint,36,opt,name=pinned_bytes,json=pinnedBytes,proto3" json:"pinned_bytes,omitempty"`
-	// Zero, or 10 s after the log time at which pinned_bytes reached its maximum.
-	CheckpointDueNs int64 `protobuf:"varint,37,opt,name=checkpoint_due_ns,json=checkpointDueNs,proto3" json:"checkpoint_due_ns,omitempty"`
-	// Absent while the collection is open and has the members of its descriptor.
-	Membership *Membership `protobuf:"bytes,33,opt,name=membership,proto3" json:"membership,omitempty"`
-	// Only in a block that adds a member: the seats of the epoch that it ends. The new member reads no earlier block.
-	EncodedSeats [][]byte `protobuf:"bytes,32,rep,name=encoded_seats,json=encodedSeats,proto3" json:"encoded_seats,omitempty"`
-	// In place of dependency_heights, dependency_positions and added_dependencies. A header without it is self-contained.
-	VectorDelta *VectorDelta `protobuf:"bytes,38,opt,name=vector_delta,json=vectorDelta,proto3" json:"vector_delta,omitempty"`
-	// Every restart of the log through this block, oldest first.
-	Restarts []*Restart `protobuf:"bytes,39,rep,name=restarts,proto3" json:"restarts,omitempty"`
-	// That of the last change that has one.
-	VersionRetention *VersionRetention `protobuf:"bytes,34,opt,name=version_retention,json=versionRetention,proto3" json:"version_retention,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *HeaderExtension) Reset() {
-	*x = HeaderExtension{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HeaderExtension) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HeaderExtension) ProtoMessage() {}
-
-func (x *HeaderExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HeaderExtension.ProtoReflect.Descriptor instead.
-func (*HeaderExtension) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *HeaderExtension) GetFormatStartLogSeconds() uint64 {
+func (x *Header) GetFormatStartLogSeconds() uint64 {
 	if x != nil {
 		return x.FormatStartLogSeconds
 	}
 	return 0
 }
 
-func (x *HeaderExtension) GetTimedCheckpoint() bool {
+func (x *Header) GetIsTimedCheckpoint() bool {
 	if x != nil {
-		return x.TimedCheckpoint
+		return x.IsTimedCheckpoint
 	}
 	return false
 }
 
-func (x *HeaderExtension) GetPinnedBytes() uint64 {
+func (x *Header) GetPinnedBytes() uint64 {
 	if x != nil {
 		return x.PinnedBytes
 	}
 	return 0
 }
 
-func (x *HeaderExtension) GetCheckpointDueNs() int64 {
+func (x *Header) GetCheckpointDueNs() int64 {
 	if x != nil {
 		return x.CheckpointDueNs
 	}
 	return 0
 }
 
-func (x *HeaderExtension) GetMembership() *Membership {
+func (x *Header) GetMembership() *Membership {
 	if x != nil {
 		return x.Membership
 	}
 	return nil
 }
 
-func (x *HeaderExtension) GetEncodedSeats() [][]byte {
+func (x *Header) GetEncodedSeats() [][]byte {
 	if x != nil {
 		return x.EncodedSeats
 	}
 	return nil
 }
 
-func (x *HeaderExtension) GetVectorDelta() *VectorDelta {
+func (x *Header) GetVectorDelta() *VectorDelta {
 	if x != nil {
 		return x.VectorDelta
 	}
 	return nil
 }
 
-func (x *HeaderExtension) GetRestarts() []*Restart {
+func (x *Header) GetRestarts() []*Restart {
 	if x != nil {
 		return x.Restarts
 	}
 	return nil
 }
 
-func (x *HeaderExtension) GetVersionRetention() *VersionRetention {
+func (x *Header) GetVersionRetention() *VersionRetention {
 	if x != nil {
 		return x.VersionRetention
 	}
 	return nil
 }
 
-// ClockExtension holds the fields of a header since format 4, and decodes from the same bytes as Header and HeaderExtension.
-type ClockExtension struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The time by which the timestamp has stepped back, and which the log time has yet to lose.
-	LogTimeDebtNs int64 `protobuf:"varint,40,opt,name=log_time_debt_ns,json=logTimeDebtNs,proto3" json:"log_time_debt_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ClockExtension) Reset() {
-	*x = ClockExtension{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ClockExtension) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ClockExtension) ProtoMessage() {}
-
-func (x *ClockExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ClockExtension.ProtoReflect.Descriptor instead.
-func (*ClockExtension) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *ClockExtension) GetLogTimeDebtNs() int64 {
+func (x *Header) GetLogTimeDebtNs() int64 {
 	if x != nil {
 		return x.LogTimeDebtNs
 	}
 	return 0
 }
 
-// HoldExtension holds a field of a header since format 4. See HeaderExtension.
-type HoldExtension struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The number of blocks through this one that have started or ended a hold. While it is odd, the earliest position does not move.
-	VersionHoldCount uint64 `protobuf:"varint,41,opt,name=version_hold_count,json=versionHoldCount,proto3" json:"version_hold_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *HoldExtension) Reset() {
-	*x = HoldExtension{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HoldExtension) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HoldExtension) ProtoMessage() {}
-
-func (x *HoldExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HoldExtension.ProtoReflect.Descriptor instead.
-func (*HoldExtension) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *HoldExtension) GetVersionHoldCount() uint64 {
+func (x *Header) GetVersionHoldCount() uint64 {
 	if x != nil {
 		return x.VersionHoldCount
 	}
@@ -882,7 +772,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +784,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +797,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Membership) GetRemovedMembers() []uint32 {
@@ -966,7 +856,7 @@ type DependencySplit struct {
 
 func (x *DependencySplit) Reset() {
 	*x = DependencySplit{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +868,7 @@ func (x *DependencySplit) String() string {
 func (*DependencySplit) ProtoMessage() {}
 
 func (x *DependencySplit) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +881,7 @@ func (x *DependencySplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DependencySplit.ProtoReflect.Descriptor instead.
 func (*DependencySplit) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DependencySplit) GetDependency() uint64 {
@@ -1028,7 +918,7 @@ type AddedMember struct {
 
 func (x *AddedMember) Reset() {
 	*x = AddedMember{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +930,7 @@ func (x *AddedMember) String() string {
 func (*AddedMember) ProtoMessage() {}
 
 func (x *AddedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +943,7 @@ func (x *AddedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMember.ProtoReflect.Descriptor instead.
 func (*AddedMember) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AddedMember) GetCompany() uint32 {
@@ -1100,7 +990,7 @@ type VectorDelta struct {
 
 func (x *VectorDelta) Reset() {
 	*x = VectorDelta{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1002,7 @@ func (x *VectorDelta) String() string {
 func (*VectorDelta) ProtoMessage() {}
 
 func (x *VectorDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1015,7 @@ func (x *VectorDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VectorDelta.ProtoReflect.Descriptor instead.
 func (*VectorDelta) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VectorDelta) GetBaseHeight() uint64 {
@@ -1178,7 +1068,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1080,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1093,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Restart) GetCollection() uint64 {
@@ -1245,7 +1135,7 @@ type SeatVersion struct {
 
 func (x *SeatVersion) Reset() {
 	*x = SeatVersion{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1147,7 @@ func (x *SeatVersion) String() string {
 func (*SeatVersion) ProtoMessage() {}
 
 func (x *SeatVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1160,7 @@ func (x *SeatVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatVersion.ProtoReflect.Descriptor instead.
 func (*SeatVersion) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SeatVersion) GetRevision() uint32 {
@@ -1299,7 +1189,7 @@ type SignedChange struct {
 
 func (x *SignedChange) Reset() {
 	*x = SignedChange{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1201,7 @@ func (x *SignedChange) String() string {
 func (*SignedChange) ProtoMessage() {}
 
 func (x *SignedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1214,7 @@ func (x *SignedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedChange.ProtoReflect.Descriptor instead.
 func (*SignedChange) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SignedChange) GetChange() []byte {
@@ -1355,7 +1245,7 @@ type SectionSummary struct {
 
 func (x *SectionSummary) Reset() {
 	*x = SectionSummary{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1257,7 @@ func (x *SectionSummary) String() string {
 func (*SectionSummary) ProtoMessage() {}
 
 func (x *SectionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1270,7 @@ func (x *SectionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SectionSummary.ProtoReflect.Descriptor instead.
 func (*SectionSummary) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SectionSummary) GetTransactionCount() uint32 {
@@ -1422,7 +1312,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1324,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1337,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Signature) GetSigner() uint32 {
@@ -1484,7 +1374,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1386,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1399,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Delivery) GetHeader() []byte {
@@ -1568,7 +1458,7 @@ type StreamedBatch struct {
 
 func (x *StreamedBatch) Reset() {
 	*x = StreamedBatch{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[19]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1470,7 @@ func (x *StreamedBatch) String() string {
 func (*StreamedBatch) ProtoMessage() {}
 
 func (x *StreamedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[19]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1483,7 @@ func (x *StreamedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedBatch.ProtoReflect.Descriptor instead.
 func (*StreamedBatch) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StreamedBatch) GetBatch() []byte {
@@ -1648,7 +1538,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[20]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1550,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[20]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1563,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Statement) GetCollection() uint64 {
@@ -1792,7 +1682,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[21]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1694,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[21]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1707,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Release) GetStatement() []byte {
@@ -1865,7 +1755,7 @@ type Bundle struct {
 
 func (x *Bundle) Reset() {
 	*x = Bundle{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[22]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1767,7 @@ func (x *Bundle) String() string {
 func (*Bundle) ProtoMessage() {}
 
 func (x *Bundle) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[22]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +1780,7 @@ func (x *Bundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
 func (*Bundle) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Bundle) GetSubmissions() []*SubmissionReplies {
@@ -1912,7 +1802,7 @@ type SubmissionReplies struct {
 
 func (x *SubmissionReplies) Reset() {
 	*x = SubmissionReplies{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[23]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +1814,7 @@ func (x *SubmissionReplies) String() string {
 func (*SubmissionReplies) ProtoMessage() {}
 
 func (x *SubmissionReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[23]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +1827,7 @@ func (x *SubmissionReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionReplies.ProtoReflect.Descriptor instead.
 func (*SubmissionReplies) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SubmissionReplies) GetSubmissionId() []byte {
@@ -1970,7 +1860,7 @@ type StableCheckpoint struct {
 
 func (x *StableCheckpoint) Reset() {
 	*x = StableCheckpoint{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[24]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +1872,7 @@ func (x *StableCheckpoint) String() string {
 func (*StableCheckpoint) ProtoMessage() {}
 
 func (x *StableCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[24]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +1885,7 @@ func (x *StableCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StableCheckpoint.ProtoReflect.Descriptor instead.
 func (*StableCheckpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StableCheckpoint) GetStatement() []byte {
@@ -2043,7 +1933,7 @@ type VersionRetention struct {
 
 func (x *VersionRetention) Reset() {
 	*x = VersionRetention{}
-	mi := &file_cordon_v1_ledger_proto_msgTypes[25]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +1945,7 @@ func (x *VersionRetention) String() string {
 func (*VersionRetention) ProtoMessage() {}
 
 func (x *VersionRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_ledger_proto_msgTypes[25]
+	mi := &file_cordon_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +1958,7 @@ func (x *VersionRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRetention.ProtoReflect.Descriptor instead.
 func (*VersionRetention) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VersionRetention) GetRevision() uint32 {
@@ -2150,7 +2040,8 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\x0erecovery_nonce\x18\x04 \x01(\fR\rrecoveryNonce\x12\x1f\n" +
 	"\vbase_height\x18\x05 \x01(\x04R\n" +
 	"baseHeight\x12-\n" +
-	"\x12recovery_signature\x18\x06 \x01(\fR\x11recoverySignatureJ\x04\b\x0f\x10\x10\"\xfc\x05\n" +
+	"\x12recovery_signature\x18\x06 \x01(\fR\x11recoverySignatureJ\x04\b\x0f\x10\x10\"\x96\n" +
+	"\n" +
 	"\x06Header\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -2174,10 +2065,9 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\tclock_era\x18\x18 \x01(\rR\bclockEra\x12+\n" +
 	"\x12log_time_offset_ns\x18\x19 \x01(\x12R\x0flogTimeOffsetNs\x12\x1b\n" +
 	"\tperiod_ms\x18\x1a \x01(\rR\bperiodMs\x12*\n" +
-	"\x11timestamp_lead_ms\x18\x1b \x01(\rR\x0ftimestampLeadMsJ\x04\b\x1c\x10*\"\xd5\x03\n" +
-	"\x0fHeaderExtension\x127\n" +
-	"\x18format_start_log_seconds\x18\x1c \x01(\x04R\x15formatStartLogSeconds\x12)\n" +
-	"\x10timed_checkpoint\x18# \x01(\bR\x0ftimedCheckpoint\x12!\n" +
+	"\x11timestamp_lead_ms\x18\x1b \x01(\rR\x0ftimestampLeadMs\x127\n" +
+	"\x18format_start_log_seconds\x18\x1c \x01(\x04R\x15formatStartLogSeconds\x12.\n" +
+	"\x13is_timed_checkpoint\x18# \x01(\bR\x11isTimedCheckpoint\x12!\n" +
 	"\fpinned_bytes\x18$ \x01(\x04R\vpinnedBytes\x12*\n" +
 	"\x11checkpoint_due_ns\x18% \x01(\x03R\x0fcheckpointDueNs\x125\n" +
 	"\n" +
@@ -2186,10 +2076,8 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\rencoded_seats\x18  \x03(\fR\fencodedSeats\x129\n" +
 	"\fvector_delta\x18& \x01(\v2\x16.cordon.v1.VectorDeltaR\vvectorDelta\x12.\n" +
 	"\brestarts\x18' \x03(\v2\x12.cordon.v1.RestartR\brestarts\x12H\n" +
-	"\x11version_retention\x18\" \x01(\v2\x1b.cordon.v1.VersionRetentionR\x10versionRetention\"9\n" +
-	"\x0eClockExtension\x12'\n" +
-	"\x10log_time_debt_ns\x18( \x01(\x03R\rlogTimeDebtNs\"=\n" +
-	"\rHoldExtension\x12,\n" +
+	"\x11version_retention\x18\" \x01(\v2\x1b.cordon.v1.VersionRetentionR\x10versionRetention\x12'\n" +
+	"\x10log_time_debt_ns\x18( \x01(\x03R\rlogTimeDebtNs\x12,\n" +
 	"\x12version_hold_count\x18) \x01(\x04R\x10versionHoldCount\"\xa0\x02\n" +
 	"\n" +
 	"Membership\x12'\n" +
@@ -2312,7 +2200,7 @@ func file_cordon_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_ledger_proto_rawDescData
 }
 
-var file_cordon_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_cordon_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_cordon_v1_ledger_proto_goTypes = []any{
 	(*Envelope)(nil),          // 0: cordon.v1.Envelope
 	(*EnvelopeExtension)(nil), // 1: cordon.v1.EnvelopeExtension
@@ -2320,41 +2208,38 @@ var file_cordon_v1_ledger_proto_goTypes = []any{
 	(*Submission)(nil),        // 3: cordon.v1.Submission
 	(*Batch)(nil),             // 4: cordon.v1.Batch
 	(*Header)(nil),            // 5: cordon.v1.Header
-	(*HeaderExtension)(nil),   // 6: cordon.v1.HeaderExtension
-	(*ClockExtension)(nil),    // 7: cordon.v1.ClockExtension
-	(*HoldExtension)(nil),     // 8: cordon.v1.HoldExtension
-	(*Membership)(nil),        // 9: cordon.v1.Membership
-	(*DependencySplit)(nil),   // 10: cordon.v1.DependencySplit
-	(*AddedMember)(nil),       // 11: cordon.v1.AddedMember
-	(*VectorDelta)(nil),       // 12: cordon.v1.VectorDelta
-	(*Restart)(nil),           // 13: cordon.v1.Restart
-	(*SeatVersion)(nil),       // 14: cordon.v1.SeatVersion
-	(*SignedChange)(nil),      // 15: cordon.v1.SignedChange
-	(*SectionSummary)(nil),    // 16: cordon.v1.SectionSummary
-	(*Signature)(nil),         // 17: cordon.v1.Signature
-	(*Delivery)(nil),          // 18: cordon.v1.Delivery
-	(*StreamedBatch)(nil),     // 19: cordon.v1.StreamedBatch
-	(*Statement)(nil),         // 20: cordon.v1.Statement
-	(*Release)(nil),           // 21: cordon.v1.Release
-	(*Bundle)(nil),            // 22: cordon.v1.Bundle
-	(*SubmissionReplies)(nil), // 23: cordon.v1.SubmissionReplies
-	(*StableCheckpoint)(nil),  // 24: cordon.v1.StableCheckpoint
-	(*VersionRetention)(nil),  // 25: cordon.v1.VersionRetention
+	(*Membership)(nil),        // 6: cordon.v1.Membership
+	(*DependencySplit)(nil),   // 7: cordon.v1.DependencySplit
+	(*AddedMember)(nil),       // 8: cordon.v1.AddedMember
+	(*VectorDelta)(nil),       // 9: cordon.v1.VectorDelta
+	(*Restart)(nil),           // 10: cordon.v1.Restart
+	(*SeatVersion)(nil),       // 11: cordon.v1.SeatVersion
+	(*SignedChange)(nil),      // 12: cordon.v1.SignedChange
+	(*SectionSummary)(nil),    // 13: cordon.v1.SectionSummary
+	(*Signature)(nil),         // 14: cordon.v1.Signature
+	(*Delivery)(nil),          // 15: cordon.v1.Delivery
+	(*StreamedBatch)(nil),     // 16: cordon.v1.StreamedBatch
+	(*Statement)(nil),         // 17: cordon.v1.Statement
+	(*Release)(nil),           // 18: cordon.v1.Release
+	(*Bundle)(nil),            // 19: cordon.v1.Bundle
+	(*SubmissionReplies)(nil), // 20: cordon.v1.SubmissionReplies
+	(*StableCheckpoint)(nil),  // 21: cordon.v1.StableCheckpoint
+	(*VersionRetention)(nil),  // 22: cordon.v1.VersionRetention
 }
 var file_cordon_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cordon.v1.Envelope.minimums:type_name -> cordon.v1.MinimumPosition
-	16, // 1: cordon.v1.Header.sections:type_name -> cordon.v1.SectionSummary
-	15, // 2: cordon.v1.Header.signed_change:type_name -> cordon.v1.SignedChange
-	14, // 3: cordon.v1.Header.seat_versions:type_name -> cordon.v1.SeatVersion
-	9,  // 4: cordon.v1.HeaderExtension.membership:type_name -> cordon.v1.Membership
-	12, // 5: cordon.v1.HeaderExtension.vector_delta:type_name -> cordon.v1.VectorDelta
-	13, // 6: cordon.v1.HeaderExtension.restarts:type_name -> cordon.v1.Restart
-	25, // 7: cordon.v1.HeaderExtension.version_retention:type_name -> cordon.v1.VersionRetention
-	11, // 8: cordon.v1.Membership.added_members:type_name -> cordon.v1.AddedMember
-	10, // 9: cordon.v1.Membership.dependency_splits:type_name -> cordon.v1.DependencySplit
-	17, // 10: cordon.v1.Delivery.attestations:type_name -> cordon.v1.Signature
-	23, // 11: cordon.v1.Bundle.submissions:type_name -> cordon.v1.SubmissionReplies
-	17, // 12: cordon.v1.StableCheckpoint.attestations:type_name -> cordon.v1.Signature
+	13, // 1: cordon.v1.Header.sections:type_name -> cordon.v1.SectionSummary
+	12, // 2: cordon.v1.Header.signed_change:type_name -> cordon.v1.SignedChange
+	11, // 3: cordon.v1.Header.seat_versions:type_name -> cordon.v1.SeatVersion
+	6,  // 4: cordon.v1.Header.membership:type_name -> cordon.v1.Membership
+	9,  // 5: cordon.v1.Header.vector_delta:type_name -> cordon.v1.VectorDelta
+	10, // 6: cordon.v1.Header.restarts:type_name -> cordon.v1.Restart
+	22, // 7: cordon.v1.Header.version_retention:type_name -> cordon.v1.VersionRetention
+	8,  // 8: cordon.v1.Membership.added_members:type_name -> cordon.v1.AddedMember
+	7,  // 9: cordon.v1.Membership.dependency_splits:type_name -> cordon.v1.DependencySplit
+	14, // 10: cordon.v1.Delivery.attestations:type_name -> cordon.v1.Signature
+	20, // 11: cordon.v1.Bundle.submissions:type_name -> cordon.v1.SubmissionReplies
+	14, // 12: cordon.v1.StableCheckpoint.attestations:type_name -> cordon.v1.Signature
 	13, // [13:13] is the sub-list for method output_type
 	13, // [13:13] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
@@ -2373,7 +2258,7 @@ func file_cordon_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_ledger_proto_rawDesc), len(file_cordon_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,9 +33,9 @@ func init() {
 			"r.observeFinalization(block.Certificate)", ""},
 
 		disable("Block time: another era expires a submission", blockTimePath, "envelope.ClockEra != h.ClockEra"),
-		{"Block time: a step back is large", blockTimePath, "parent.TimestampNs-int64(MinClockStepBack)", "parent.TimestampNs"},
-		{"Block time: an error does not last", blockTimePath, "maxOffset += MinClockStepBack", "maxOffset = math.MaxInt64"},
-		{"Block time: a jump barely moves the log time", blockTimePath, "int64(MaxLogTimeStep))", "math.MaxInt64)"},
+		{"Block time: a step back is large", blockTimePath, "parent.TimestampNs-int64(parent.GetRules().MinClockStepBack)", "parent.TimestampNs"},
+		{"Block time: an error does not last", blockTimePath, "maxOffset += parent.GetRules().MinClockStepBack", "maxOffset = math.MaxInt64"},
+		{"Block time: a jump barely moves the log time", blockTimePath, "int64(rules.MaxLogTimeStep))", "math.MaxInt64)"},
 		disable("Block time: the era follows from the parent", blockTimePath, "header.ClockEra != era"),
 		disable("Block time: the log time follows from the parent", blockTimePath, "header.LogTimeOffsetNs != logTimeOffsetNs"),
 
@@ -56,7 +56,7 @@ func init() {
 		{"Budget: a measurement takes f+1 orderers", "internal/orderer/budget/budget.go", "findStep(b.parameters.OrdererFaults+1", "findStep(1"},
 		disable("Budget: a request has at most the longest interval", "internal/orderer/budget/budget.go", "received > maxIntervalStep"),
 		disable("Budget: the checkpoint timer follows from the parent", "internal/ledger/header.go",
-			"header.CheckpointTimer != p.deriveCheckpointTimer(&header.Header, parent)"),
+			"header.getCheckpointTimer() != p.deriveCheckpointTimer(&header.Header, parent)"),
 		{"Slots: an idle holder is preempted", "internal/filter/slots.go", "idlest.getTimeToPreemption(waiter); remaining > 0", "time.Second; remaining > 0"},
 		{"Slots: admit blocks only through a checkpoint", "internal/filter/admission.go", "return !holdsCheckpoint", "return true"},
 		{"Read: not below the height at its arrival", "internal/orderer/vector/read_gate.go", "g.frontiers.getUsable(dependency).Height",

@@ -7,7 +7,7 @@ func init() {
 		disable("Format: no link to an own node of v0.2.0", "internal/transport/wire_version.go", "version < format.GetWireVersion()"),
 		{"Format: a rotation keeps it", "internal/ledger/change.go", "max(change.FormatVersion, parent.FormatVersion)", "change.FormatVersion"},
 		disable("Format: the block of the change is empty", "internal/ledger/change.go", "header.CountBytes()+header.CountTransactions() > 0"),
-		{"Format: earlier headers have no extension", "internal/ledger/header.go", "header.GetRules().HasHeaderExtension", "true"},
+		{"Format: earlier headers have no extension", "internal/ledger/header_fields.go", "rules.HasHeaderExtension", "true"},
 		{"Format: no offer in wire version 2", "internal/orderer/approval_offer.go", "o.log.env.GetWireVersion(peer)", "wire.CurrentVersion"},
 		disable("Format: an old client is not executed", "internal/submission/opened.go", "o.clientFormat < header.GetRules().MinClientFormat"),
 		disable("Format: only a format change names format 4", "internal/ledger/change.go", "change.GetFormat() > Format3"),

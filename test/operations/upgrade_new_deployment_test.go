@@ -10,10 +10,10 @@ import (
 	"pinegate.example/cordon/test/harness"
 )
 
-func TestCollectionThatStartsInCurrentFormatAdmitsOnlyClientsOfV030(t *testing.T) {
+func TestCollectionThatStartsInCurrentFormatAdmitsOnlyClientsOfV040(t *testing.T) {
 	parent := harness.ReserveMachine(t)
 	directory, configPath := filepath.Join(parent, "d"), filepath.Join(parent, "consortium.yaml")
-	u := &upgrade{t: t, oldProgram: harness.BuildRelease(t, harness.Version030)}
+	u := &upgrade{t: t, oldProgram: harness.BuildRelease(t, harness.Version040)}
 	require.NoError(t, os.WriteFile(configPath, []byte("companies: [maker]\nfilter_faults: 0\n"), 0o600))
 	harness.RunCommand(t, "dev", "up", "--config", configPath, "--dir", directory)
 	defer harness.RunCommand(t, "dev", "down", "--dir", directory)
@@ -23,5 +23,5 @@ func TestCollectionThatStartsInCurrentFormatAdmitsOnlyClientsOfV030(t *testing.T
 	if output := u.runProgram(u.oldProgram, "scan maker lot %s", u.getClientFlags("maker")); !strings.Contains(output, "released") {
 		t.Errorf("the scan printed %q, expected the record", output)
 	}
-	u.expectError("unknown field", u.oldProgram, "node --config %s", u.FindNode("maker-s0-executor0").GetConfigPath())
+	u.expectError("required_format is 5", u.oldProgram, "node --config %s", u.FindNode("maker-s0-executor0").GetConfigPath())
 }

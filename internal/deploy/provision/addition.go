@@ -145,11 +145,11 @@ func (m *Member) AcceptInvitation(env Environment, invitation Invitation, secret
 
 // decodeJoinMembership returns nil without a well-formed join block. ledger.NewDirectory verifies that block.
 func (a Agreement) decodeJoinMembership() *wire.Membership {
-	var extension wire.HeaderExtension
-	if extension.UnmarshalVT(a.JoinPoint.GetHeader()) != nil {
+	var header wire.Header
+	if ledger.DecodeHeaderFields(&header, a.JoinPoint.GetHeader()) != nil {
 		return nil
 	}
-	return extension.Membership
+	return header.Membership
 }
 
 // listPartners returns the companies whose manifests the agreement needs. It omits those that were removed before this one joined.

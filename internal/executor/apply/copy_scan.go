@@ -104,7 +104,7 @@ func (c *CopyScan) RunStep(height uint64) error {
 			return err
 		}
 		record, header := wire.BlockRecord{}, ledger.Header{}
-		if !found || record.UnmarshalVTUnsafe(encoded) != nil || header.UnmarshalVTUnsafe(record.Header) != nil {
+		if !found || record.UnmarshalVTUnsafe(encoded) != nil || ledger.DecodeHeaderFields(&header.Header, record.Header) != nil {
 			return fmt.Errorf("%w: record of block %d", kv.ErrInconsistent, c.height+1)
 		}
 		if c.height > c.base.Height && header.GetLogSeconds() > c.lastExpirySeconds && !c.hasBaseExpiries {

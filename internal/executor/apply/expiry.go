@@ -181,7 +181,7 @@ func (l Loader) loadHeader(height uint64) (header *ledger.Header, found bool, er
 	}
 	var record wire.BlockRecord
 	header = &ledger.Header{}
-	if record.UnmarshalVTUnsafe(encoded) != nil || header.UnmarshalVTUnsafe(record.Header) != nil {
+	if record.UnmarshalVTUnsafe(encoded) != nil || ledger.DecodeHeaderFields(&header.Header, record.Header) != nil {
 		return nil, false, fmt.Errorf("%w: header of block %d", kv.ErrInconsistent, height)
 	}
 	return header, true, nil

@@ -87,7 +87,7 @@ func (l Loader) loadBlockWrites(height uint64, unstored []*Run) (_ []*wire.Recor
 	}
 	var header wire.Header
 	encoded, found, err := l.Store.GetBlock(uint64(l.Collection), height)
-	if err == nil && (!found || record.UnmarshalVTUnsafe(encoded) != nil || header.UnmarshalVTUnsafe(record.Header) != nil) {
+	if err == nil && (!found || record.UnmarshalVTUnsafe(encoded) != nil || ledger.DecodeHeaderFields(&header, record.Header) != nil) {
 		err = fmt.Errorf("%w: record of block %d", kv.ErrInconsistent, height)
 	}
 	return record.Writes, header.TimestampNs, err

@@ -236,17 +236,14 @@ type scheduleSink struct {
 func (s *scheduleSink) StoreRecord(encoded []byte, _ ledger.Hash) (*wire.ChainPoint, error) {
 	record, err := s.decodeRecord(encoded)
 	if err == nil && ledger.DecodeFormat(s.header.FormatVersion).GetRules().HasVersionRetention {
-		var extension wire.HeaderExtension
-		err = extension.UnmarshalVT(record.Header)
-		s.retention = extension.VersionRetention
+		s.retention = s.header.VersionRetention
 	}
 	return &wire.ChainPoint{Digest: record.PreviousDigest}, err
 }
 
 func (s *scheduleSink) decodeRecord(encoded []byte) (*wire.BlockRecord, error) {
 	record := &wire.BlockRecord{}
-	s.header.Reset()
-	if record.UnmarshalVT(encoded) != nil || s.header.UnmarshalVT(record.Header) != nil {
+	if record.UnmarshalVT(encoded) != nil || ledger.DecodeHeaderFields(&s.header, record.Header) != nil {
 		return record, fmt.Errorf("a certified block record of %d bytes cannot be decoded", len(encoded))
 	}
 	s.schedule = record.Snapshots

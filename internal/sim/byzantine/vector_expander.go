@@ -38,12 +38,9 @@ func (e *vectorExpander) expandHeader(collection *ledger.Collection, encoded []b
 	if page, _ := orderer.ReadCertifiedHeaders(e.node.store, directory.Parameters, collection, baseHeight, 1); len(page.GetBlocks()) > 0 {
 		e.bases[collection.ID], _ = directory.ParseHeader(collection, page.Blocks[0].Header) // The store has parsed it.
 	}
-	var extension wire.HeaderExtension
-	if base := e.bases[collection.ID]; base == nil || header.ResolveVector(base) != nil || extension.UnmarshalVT(encoded) != nil {
+	if base := e.bases[collection.ID]; base == nil || header.ResolveVector(base) != nil {
 		return nil
 	}
-	extension.VectorDelta = nil
-	extension.ProtoReflect().SetUnknown(nil)
-	header.ProtoReflect().SetUnknown(nil)
-	return wire.AppendEncoded(wire.Encode(&header.Header), &extension)
+	header.VectorDelta = nil
+	return wire.Encode(&header.Header)
 }

@@ -291,7 +291,7 @@ func TestClosedCollectionAcceptsItsOwnersPurgeFromFormat4(t *testing.T) {
 			requireRefusal("in format 3", wire.Reason_REASON_COLLECTION_CLOSED, contract.NewPurge(key))
 			s.GetOperator(1).ApproveFormat()
 			s.runUntil("the format", func() bool {
-				return s.GetOperator(1).IsIdle() && s.getStatus(firstCluster.Executor(0), collection).Format == ledger.Format4
+				return s.GetOperator(1).IsIdle() && s.getStatus(firstCluster.Executor(0), collection).Format == ledger.CurrentFormat
 			})
 		}
 		requireRefusal("without an approval", wire.Reason_REASON_PURGE_NOT_APPROVED, contract.NewPurge(key))

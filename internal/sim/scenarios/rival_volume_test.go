@@ -90,7 +90,7 @@ func TestRequestedIntervalShowsOnlyOverloadThatLatencyShows(t *testing.T) {
 		t.Errorf("b observes %+v under the overload, and %+v without it", overloaded, idle)
 	}
 	// The latency also separates the loads that the request's value separates.
-	if moderate := observeHub(t, 40*time.Millisecond, true); moderate.highestStep == 0 || moderate.highestStep >= overloaded.highestStep ||
+	if moderate := observeHub(t, 30*time.Millisecond, true); moderate.highestStep == 0 || moderate.highestStep >= overloaded.highestStep ||
 		moderate.medianLatency <= light.medianLatency || 3*moderate.medianLatency > overloaded.medianLatency {
 		t.Errorf("b observes %+v under a moderate overload, %+v under a light load and %+v under a heavy one", moderate, light, overloaded)
 	}

@@ -37,7 +37,7 @@ func AddBlockCost(parameters ledger.Parameters, parentCost uint64, header *ledge
 
 // estimateShardBatchBytes returns one shard's share of the batches through the block that has header.
 func estimateShardBatchBytes(parameters ledger.Parameters, header *wire.Header) uint64 {
-	fixedCharges := header.Height * (parameters.CheckpointBytes / ledger.MaxBlocksPerCheckpoint)
+	fixedCharges := header.Height * (parameters.CheckpointBytes / ledger.DecodeFormat(header.FormatVersion).GetRules().MaxBlocksPerCheckpoint)
 	return (header.LogBytes - fixedCharges) / uint64(parameters.ShardCount)
 }
 

@@ -3,11 +3,13 @@ package pebblekv
 import (
 	"slices"
 	"strconv"
+
+	"pinegate.example/cordon/internal/wire"
 )
 
-// approvedFormats lists the ledger formats that have a marker in addition to formatMarker.
+// The ledger formats from logTailFormat through newestFormat have a marker in addition to formatMarker.
 // A program refuses a store, or a backup, that has the marker of a format that it does not know.
-var approvedFormats = []uint32{3, 4}
+const newestFormat = uint32(wire.CurrentVersion)
 
 // logTailFormat is the first format whose programs read the log tail.
 const logTailFormat = 3
@@ -15,7 +17,12 @@ const logTailFormat = 3
 func getApprovalMarker(format uint32) string { return formatMarkerPrefix + strconv.Itoa(int(format)) }
 
 func isApprovalMarker(name string) bool {
-	return slices.ContainsFunc(approvedFormats, func(format uint32) bool { return name == getApprovalMarker(format) })
+	for format := uint32(logTailFormat); format <= newestFormat; format++ {
+		if name == getApprovalMarker(format) {
+			return true
+		}
+	}
+	return false
 }
 
 // MarkApprovedFormat durably excludes the programs that do not know format. Call it before writing anything that they cannot read.

@@ -137,7 +137,7 @@ func findFormatMarker(names []string) (marker string, err error) {
 				marker = name
 			}
 		} else if isMarker && !isApprovalMarker(name) {
-			return "", fmt.Errorf("%w: found version %q, this program reads versions up to \"%d\"", ErrUnknownFormat, version, slices.Max(approvedFormats))
+			return "", fmt.Errorf("%w: found version %q, this program reads versions up to \"%d\"", ErrUnknownFormat, version, newestFormat)
 		}
 	}
 	return marker, nil

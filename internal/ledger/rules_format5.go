@@ -1,0 +1,22 @@
+package ledger
+
+// buildFormat5Rules returns the rules of the unreleased format, in the order of the fields of Rules.
+// MinClientFormat stays at Format3, so that clients of v0.4.0 keep working.
+func buildFormat5Rules() Rules {
+	rules := buildFormat4Rules()
+
+	// Ordering.
+	rules.HasSingleHeaderMessage = true
+
+	// Decryption and authentication.
+
+	// Outcomes and retries.
+
+	// Budgets.
+
+	// Contracts.
+
+	// Block records and replies.
+
+	return rules
+}
