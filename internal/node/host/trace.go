@@ -57,10 +57,16 @@ func describeMessage(message *wire.Message) (name string, height uint64) {
 	case *wire.Message_Delivery:
 		return "delivery", decodeHeight(&wire.Header{}, body.Delivery.GetHeader())
 	case *wire.Message_Release:
-		return "release", decodeHeight(&wire.Statement{}, body.Release.GetStatement())
+		statement := &ledger.Statement{}
+		if height = decodeHeight(statement, body.Release.GetStatement()); statement.IsCheckpoint() {
+			return "checkpoint", height
+		}
+		return "bundle", height
 	case *wire.Message_Executor:
 		if values := body.Executor.GetSliceValues(); values != nil {
 			return "slice_values", values.Height
+		} else if body.Executor.GetPartialValues() != nil {
+			return "partial_values", 0
 		}
 	}
 	return "", 0

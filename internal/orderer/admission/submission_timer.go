@@ -31,7 +31,7 @@ func startSubmissionTimer(collection *ledger.Collection, submission *ledger.Subm
 
 // recordStages runs when the replies leave. deliveredAt is zero if they have overtaken their block.
 func (t submissionTimer) recordStages(env node.Env, deliveredAt time.Time) {
-	if !t.batchedAt.IsZero() && !deliveredAt.IsZero() {
+	if t.stages != nil && !t.batchedAt.IsZero() && !deliveredAt.IsZero() {
 		env.RecordLatency(t.stages.Batching, t.batchedAt.Sub(t.arrivedAt))
 		env.RecordLatency(t.stages.Ordering, deliveredAt.Sub(t.batchedAt))
 		env.RecordLatency(t.stages.Firewall, env.Now().Sub(deliveredAt))
