@@ -7,7 +7,7 @@ import (
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer/admission"
-	"pinegate.example/cordon/internal/orderer/budget"
+	"pinegate.example/cordon/internal/orderer/flowcontrol"
 	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -55,7 +55,7 @@ func (l *collectionLog) noteAnswered(height uint64) {
 func (l *collectionLog) handleBudgetRequest(from ledger.NodeID, request *wire.BudgetRequest) error {
 	l.updateSlowdownRule()
 	err := l.budgetShare.Work.HandleRequest(from, request)
-	if errors.Is(err, budget.ErrStepOfLaterFormat) {
+	if errors.Is(err, flowcontrol.ErrStepOfLaterFormat) {
 		return nil // The sender renews its request.
 	}
 	if l.voter != nil {

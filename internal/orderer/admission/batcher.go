@@ -6,6 +6,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/orderer/flowcontrol"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -77,7 +78,7 @@ func (b *batcher) addSubmission(submission *ledger.Submission, admitted *waiter,
 		b.verifyBatch(batch)
 	}
 	if !b.timer.IsRunning() {
-		b.timer.Reset(getDelayInPhase(b.closedAt, phase, interval, b.env.Now()))
+		b.timer.Reset(flowcontrol.GetDelayInPhase(b.closedAt, phase, interval, b.env.Now()))
 	}
 }
 

@@ -3,6 +3,7 @@ package admission
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
@@ -17,8 +18,8 @@ func TestKnownBugManyShortCallsCauseNoPause(t *testing.T) {
 		submission.Envelope.TransactionCount = callCount
 		steps := intake.getDeclaredSteps(submission)
 		pauses.addSteps(client, steps)
-		pauses.removeSteps(client, steps, getTestTime(0), getTestTime(200))
-		return pauses.isPaused(client, getTestTime(200))
+		pauses.removeSteps(client, steps, time.UnixMilli(int64(0)), time.UnixMilli(int64(200)))
+		return pauses.isPaused(client, time.UnixMilli(int64(200)))
 	}
 	if !isPausedAfterSlowBlock(1) {
 		t.Fatalf("one call of %d steps causes no pause", totalSteps)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/orderer/budget"
+	"pinegate.example/cordon/internal/orderer/flowcontrol"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/sim/byzantine"
@@ -77,7 +77,7 @@ func TestSmallCollectionsDoNotDelayBusyOne(t *testing.T) {
 		busyLatency, smallLatency := runLoad(4*time.Second, 2)
 		t.Logf("busy %v, small %v, %d leader changes", busyLatency, smallLatency, s.countLeaderChanges())
 		s.requireTrue(busyLatency <= time.Second, "the busy collection's latency is %v, expected at most 1 s", busyLatency)
-		s.requireTrue(smallLatency <= budget.MaxInterval+time.Second, "a small collection's latency is %v", smallLatency)
+		s.requireTrue(smallLatency <= flowcontrol.MaxInterval+time.Second, "a small collection's latency is %v", smallLatency)
 		s.requireTrue(s.countLeaderChanges() == 0, "%d leader changes, expected none", s.countLeaderChanges())
 
 		runLoad(6*time.Second, 0)

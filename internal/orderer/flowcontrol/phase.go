@@ -1,4 +1,4 @@
-package admission
+package flowcontrol
 
 import (
 	"time"
@@ -13,20 +13,21 @@ const (
 	phaseBucketCount = int(periodMultiple / phaseResolution)
 	// phaseDecay is the weight that earlier arrivals keep at each proposal.
 	phaseDecay = 31.0 / 32
-	// offsetDecay is the number of blocks over which leaderClock follows a lower offset.
+	// offsetDecay is the number of blocks over which LeaderClock follows a lower offset.
 	offsetDecay = 64
 )
 
-// leaderClock is a clock on which a collection's origins agree to about a millisecond, whatever their own clocks
+// LeaderClock is a clock on which a collection's origins agree to about a millisecond, whatever their own clocks
 // show. It is the leader's clock, less the shortest recent time from a proposal to its delivery.
 // It only selects when batches close, so wrong values delay none by more than 1.5 times saturatedInterval.
-type leaderClock struct {
+type LeaderClock struct {
 	offset time.Duration
 	// period is the leader's, or zero.
 	period time.Duration
 }
 
-func (c *leaderClock) noteDelivered(header *ledger.Header, now time.Time) {
+// NoteDelivered takes each delivered block.
+func (c *LeaderClock) NoteDelivered(header *ledger.Header, now time.Time) {
 	c.period = 0
 	if header.PeriodMs > 0 {
 		c.period = roundUpToPeriod(time.Duration(header.PeriodMs) * time.Millisecond)
@@ -38,8 +39,8 @@ func (c *leaderClock) noteDelivered(header *ledger.Header, now time.Time) {
 	}
 }
 
-// getBatchInterval returns the multiple of the leader's period that suits this cluster's load.
-func (c *leaderClock) getBatchInterval(pacer *Pacer) time.Duration {
+// GetBatchInterval returns the multiple of the leader's period that suits this cluster's load.
+func (c *LeaderClock) GetBatchInterval(pacer *Pacer) time.Duration {
 	if c.period == 0 {
 		return pacer.GetBatchInterval()
 	}
@@ -47,11 +48,11 @@ func (c *leaderClock) getBatchInterval(pacer *Pacer) time.Duration {
 	return max(ownInterval.Truncate(c.period), c.period)
 }
 
-// getPhase returns the offset of the clock's multiples from those of the local clock.
-func (c *leaderClock) getPhase() time.Duration { return -c.offset }
+// GetPhase returns the offset of the clock's multiples from those of the local clock.
+func (c *LeaderClock) GetPhase() time.Duration { return -c.offset }
 
-// getDelayInPhase returns the time until getNextInPhase, or zero if that has passed or the clock has stepped back.
-func getDelayInPhase(previous time.Time, phase, period time.Duration, now time.Time) time.Duration {
+// GetDelayInPhase returns the time until getNextInPhase, or zero if that has passed or the clock has stepped back.
+func GetDelayInPhase(previous time.Time, phase, period time.Duration, now time.Time) time.Duration {
 	return timing.GetRemaining(getNextInPhase(previous, phase, period).Sub(previous), previous, now)
 }
 

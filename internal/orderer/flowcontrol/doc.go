@@ -1,4 +1,4 @@
-// Package budget lengthens the block interval of all shared collections of an overloaded cluster.
+// Package flowcontrol lengthens the block interval of all shared collections of an overloaded cluster.
 //
 // Each collection paces itself by its own load, so hundreds of collections with few transactions can overload a cluster
 // while each of them appears idle. An orderer raises one interval while it measures an overload, and lowers it afterwards
@@ -14,4 +14,4 @@
 //   - No interval exceeds MaxInterval, so no collection is starved.
 //
 // See journal/block-budget.md.
-package budget
+package flowcontrol

@@ -1,4 +1,4 @@
-package admission
+package flowcontrol
 
 import (
 	"cmp"
@@ -31,8 +31,8 @@ const (
 	sharedLatencySampleCount = 32
 	// doublingCount transactions take an idle executor as long as an empty block takes the whole firewall.
 	doublingCount = 200
-	// replyBytesPerTransaction of query pages count as one transaction, so that a scan is not taken for queueing.
-	replyBytesPerTransaction = 512
+	// ReplyBytesPerTransaction of query pages count as one transaction, so that a scan is not taken for queueing.
+	ReplyBytesPerTransaction = 512
 	// An empty block that takes longer than maxUnloadedLatency has waited for a core. The interval
 	// is at least queueingWeight times the excess. The limit covers the filters' deadlines on unloaded machines.
 	maxUnloadedLatency = 80 * time.Millisecond
@@ -83,11 +83,11 @@ func (p *Pacer) AddLateness(lateness time.Duration) {
 	p.lateness.addSample(min(lateness, time.Minute), latenessSampleCount)
 }
 
-// countBlock records a delivered block, of which this cluster executes the given batches and transactions.
-func (p *Pacer) countBlock(batchCount, transactionCount int, now time.Time) {
+// CountBlock records a delivered block, of which this cluster executes the given batches and transactions.
+func (p *Pacer) CountBlock(batchCount, transactionCount int, now time.Time) {
 	fixedCost := blockCost + time.Duration(batchCount)*batchCost
 	if p.cluster != nil {
-		p.cluster.countBlock(batchCount, transactionCount, now)
+		p.cluster.CountBlock(batchCount, transactionCount, now)
 		fixedCost *= assumedCollectionCount
 	}
 	p.countedCost += fixedCost + time.Duration(transactionCount)*transactionCost
@@ -105,11 +105,11 @@ func (p *Pacer) countBlock(batchCount, transactionCount int, now time.Time) {
 	p.countedCost, p.countedSince = 0, now
 }
 
-// addSample records the time from the delivery of a block with transactionCount transactions to its bundle.
-func (p *Pacer) addSample(latency time.Duration, transactionCount int) {
+// AddSample records the time from the delivery of a block with transactionCount transactions to its bundle.
+func (p *Pacer) AddSample(latency time.Duration, transactionCount int) {
 	windowSize := latencySampleCount
 	if p.cluster != nil {
-		p.cluster.addSample(latency, transactionCount)
+		p.cluster.AddSample(latency, transactionCount)
 		windowSize = sharedLatencySampleCount
 	}
 	scaled := min(latency, time.Minute) * doublingCount / time.Duration(doublingCount+transactionCount)

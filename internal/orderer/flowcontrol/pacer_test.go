@@ -1,4 +1,4 @@
-package admission
+package flowcontrol
 
 import (
 	"fmt"
@@ -14,14 +14,14 @@ func getTestTime(milliseconds int) time.Time {
 
 func addSamples(p *Pacer, sampleCount int, latency time.Duration, transactionCount int) {
 	for range sampleCount {
-		p.addSample(latency, transactionCount)
+		p.AddSample(latency, transactionCount)
 	}
 }
 
 // deliverLoad counts three seconds of blocks with two batches each, from test time zero.
 func deliverLoad(p *Pacer, blockRate, transactionRate int) {
 	for index := range 3 * blockRate {
-		p.countBlock(2, transactionRate/blockRate, getTestTime(index*1000/blockRate))
+		p.CountBlock(2, transactionRate/blockRate, getTestTime(index*1000/blockRate))
 	}
 }
 
@@ -47,7 +47,7 @@ func TestSharedIntervalDoesNotOvershootAtStartOfLoad(t *testing.T) {
 	p, now := new(Pacer).NewSharedPacer(), getTestTime(0)
 	var interval, longestInterval time.Duration
 	for ; now.Before(getTestTime(5000)); now = now.Add(interval) {
-		p.countBlock(4, 4, now)
+		p.CountBlock(4, 4, now)
 		interval = p.GetBlockInterval(true)
 		longestInterval = max(longestInterval, interval)
 	}
@@ -59,7 +59,7 @@ func TestSharedIntervalDoesNotOvershootAtStartOfLoad(t *testing.T) {
 func TestPauseResetsTheCost(t *testing.T) {
 	p := &Pacer{}
 	deliverLoad(p, 100, 40_000)
-	p.countBlock(2, 1, getTestTime(60_000))
+	p.CountBlock(2, 1, getTestTime(60_000))
 	if actual := p.GetBlockInterval(false); actual.Milliseconds() != minBlockInterval.Milliseconds() {
 		t.Errorf("block interval = %v, expected %v", actual, minBlockInterval)
 	}

@@ -1,4 +1,4 @@
-package budget
+package flowcontrol
 
 import (
 	"slices"
@@ -40,7 +40,7 @@ func (e *clockEnv) Send(message *wire.Message, recipients ...ledger.NodeID) {
 
 func newTestBudget() (*Budget, *clockEnv) {
 	env := &clockEnv{now: time.Unix(1e9, 0), requestedSteps: map[ledger.NodeID][]uint32{}}
-	return New(env, ledger.Parameters{ShardCount: 1, OrdererFaults: 1}, ownCluster.Orderer(0), func(time.Duration) {}), env
+	return NewBudget(env, ledger.Parameters{ShardCount: 1, OrdererFaults: 1}, ownCluster.Orderer(0), func(time.Duration) {}), env
 }
 
 // addShares adds shareCount collections with partner, and returns the last.

@@ -1,4 +1,4 @@
-package budget
+package flowcontrol
 
 import (
 	"fmt"
@@ -42,8 +42,8 @@ type Budget struct {
 	isOldPeer map[ledger.NodeID]bool
 }
 
-// New returns a budget without an interval. handleLateness receives each sample that StartSample causes.
-func New(env node.Env, parameters ledger.Parameters, self ledger.NodeID, handleLateness func(time.Duration)) *Budget {
+// NewBudget returns a budget without an interval. handleLateness receives each sample that StartSample causes.
+func NewBudget(env node.Env, parameters ledger.Parameters, self ledger.NodeID, handleLateness func(time.Duration)) *Budget {
 	b := &Budget{
 		env: env, parameters: parameters, self: self, isOldPeer: map[ledger.NodeID]bool{},
 		controller:   controller{firewallLatencies: timing.NewMedianWindow(firewallSampleCount)},

@@ -1,4 +1,4 @@
-package admission
+package flowcontrol
 
 import (
 	"math"
@@ -35,12 +35,12 @@ func TestOriginsWithDifferentClocksCloseBatchesTogether(t *testing.T) {
 	const interval = 16 * time.Millisecond
 	var expected time.Time
 	for _, skew := range []time.Duration{0, 5 * time.Millisecond, -1003 * time.Millisecond} {
-		var clock leaderClock
+		var clock LeaderClock
 		for height := range 1000 {
 			header := &ledger.Header{Header: wire.Header{TimestampNs: getTestTime(16 * height).UnixNano()}}
-			clock.noteDelivered(header, getTestTime(16*height+10+height%3).Add(skew))
+			clock.NoteDelivered(header, getTestTime(16*height+10+height%3).Add(skew))
 		}
-		closedAt := getNextInPhase(getTestTime(20_000).Add(skew), clock.getPhase(), interval).Add(-skew)
+		closedAt := getNextInPhase(getTestTime(20_000).Add(skew), clock.GetPhase(), interval).Add(-skew)
 		if skew == 0 {
 			expected = closedAt
 		} else if difference := closedAt.Sub(expected); difference.Abs() > 100*time.Microsecond {
@@ -85,9 +85,9 @@ func TestFaultyLeaderCannotMoveTheBatchIntervalOutOfRange(t *testing.T) {
 	saturated := &Pacer{}
 	deliverLoad(saturated, 100, 40_000)
 	for _, periodMs := range []uint32{0, 1, 7, 33, math.MaxUint32} {
-		var clock leaderClock
-		clock.noteDelivered(&ledger.Header{Header: wire.Header{PeriodMs: periodMs}}, getTestTime(0))
-		if interval := clock.getBatchInterval(saturated); interval < saturatedInterval/2 || interval > saturatedInterval {
+		var clock LeaderClock
+		clock.NoteDelivered(&ledger.Header{Header: wire.Header{PeriodMs: periodMs}}, getTestTime(0))
+		if interval := clock.GetBatchInterval(saturated); interval < saturatedInterval/2 || interval > saturatedInterval {
 			t.Errorf("a period of %d ms gives a batch interval of %v", periodMs, interval)
 		}
 	}

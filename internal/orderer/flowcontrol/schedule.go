@@ -1,4 +1,4 @@
-package admission
+package flowcontrol
 
 import (
 	"cmp"
@@ -20,7 +20,9 @@ const (
 
 // Schedule applies the pacer to the proposals of one collection.
 type Schedule struct {
-	Config
+	pacer      *Pacer
+	collection *ledger.Collection
+	shardCount int
 	env        node.Env
 	proposedAt time.Time
 	// waitingSince is when the first batch after proposedAt became orderable, or zero.
@@ -32,11 +34,11 @@ type Schedule struct {
 }
 
 // NewSchedule returns a schedule that allows a proposal at once.
-func NewSchedule(env node.Env, config Config) *Schedule {
-	return &Schedule{Config: config, env: env}
+func NewSchedule(env node.Env, pacer *Pacer, collection *ledger.Collection, shardCount int) *Schedule {
+	return &Schedule{env: env, pacer: pacer, collection: collection, shardCount: shardCount}
 }
 
-func (s *Schedule) isShared() bool { return len(s.Collection.Committee) > 1 }
+func (s *Schedule) isShared() bool { return len(s.collection.Committee) > 1 }
 
 func (s *Schedule) getStages() node.LeaderStages {
 	if s.isShared() {
@@ -46,13 +48,13 @@ func (s *Schedule) getStages() node.LeaderStages {
 }
 
 // GetInterval returns the minimum time between this orderer's proposals.
-func (s *Schedule) GetInterval() time.Duration { return s.Pacer.GetBlockInterval(s.isShared()) }
+func (s *Schedule) GetInterval() time.Duration { return s.pacer.GetBlockInterval(s.isShared()) }
 
 // getBudgetDelay returns the time until the collection's turn in budgetInterval. It ends sooner once transactionCount
 // transactions have together waited as long as turnTransactionCount would, so a busy collection gets more blocks.
 func (s *Schedule) getBudgetDelay(transactionCount int, budgetInterval time.Duration) time.Duration {
 	// Each collection has its own phase, or the collections that caused an overload would keep proposing together.
-	phase := time.Duration(uint64(s.Collection.ID) % uint64(budgetInterval)).Truncate(turnResolution)
+	phase := time.Duration(uint64(s.collection.ID) % uint64(budgetInterval)).Truncate(turnResolution)
 	since, now := cmp.Or(s.waitingSince, s.proposedAt), s.env.Now()
 	return min(
 		timing.GetRemaining(budgetInterval, since.Add(-phase).Truncate(budgetInterval).Add(phase), now),
@@ -67,14 +69,14 @@ func (s *Schedule) GetProposalDelay(transactionCount int, budgetInterval time.Du
 	switch {
 	case transactionCount >= ledger.MaxTransactionsPerBlock/2:
 		return 0
-	case transactionCount >= amortizingCount*s.Directory.ShardCount:
+	case transactionCount >= amortizingCount*s.shardCount:
 		interval = min(interval, saturatedInterval)
 	case budgetInterval > 0:
 		return max(timing.GetRemaining(interval, s.proposedAt, s.env.Now()), s.getBudgetDelay(transactionCount, budgetInterval))
 	}
 	if !s.isShared() && interval <= saturatedInterval {
 		period := s.periods.selectPeriod(interval)
-		return getDelayInPhase(s.proposedAt, s.arrivals.findBestPhase(period), period, s.env.Now())
+		return GetDelayInPhase(s.proposedAt, s.arrivals.findBestPhase(period), period, s.env.Now())
 	}
 	return timing.GetRemaining(interval, s.proposedAt, s.env.Now())
 }
