@@ -67,9 +67,13 @@ func (c *Clients) CountInvalidReceipts() (count uint64) {
 
 // Submit implements load.Submitter.
 func (c *Clients) Submit(ctx context.Context, arrival *workload.Arrival, onDone func(load.Outcome)) {
-	source := arrival.Source
+	source, isOrder := arrival.Source, arrival.Operation == workload.Order
 	c.byCompany[arrival.Client.CompanyIndex][arrival.Client.Index].SubmitAsync(ctx, BuildTransaction(arrival), func(result client.Result) {
-		onDone(convertResult(result, source))
+		outcome := convertResult(result, source)
+		if isOrder && len(outcome.Values) == 1 {
+			outcome.Values = splitOrderResult(outcome.Values[0].Data)
+		}
+		onDone(outcome)
 	})
 }
 
@@ -83,6 +87,8 @@ func BuildTransaction(arrival *workload.Arrival) client.Transaction {
 	switch arrival.Operation {
 	case workload.Transfer:
 		operations = append(operations, client.Transfer(keys[0], arrival.Amount, keys[1:]...))
+	case workload.Order:
+		operations = append(operations, buildOrderCall(arrival))
 	case workload.Copy:
 		operations = append(operations, client.Copy(arrival.Source.Name, arrival.SourceKey.String(), keys...))
 	case workload.Put:

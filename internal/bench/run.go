@@ -105,6 +105,9 @@ func recordHistory(ctx context.Context, w *workload.Workload, deployment *local.
 	if err := clients.waitUntilReady(ctx, w, deployment, options.ProgressOutput); err != nil {
 		return nil, err
 	}
+	if err := clients.installOrderContract(ctx, w); err != nil {
+		return nil, err
+	}
 	if delay := time.Since(options.StartTime); !options.StartTime.IsZero() && delay > 0 {
 		return nil, fmt.Errorf("the start time passed %s before the run was ready; choose a later --start-at", delay.Round(time.Millisecond))
 	}

@@ -196,3 +196,16 @@ func TestAcceptsConcurrentTransactionsInEitherOrder(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestReplaysOrders(t *testing.T) {
+	entries := buildValidHistory(t)
+	order, refusal := entries.getLine(transferLine), entries.getLine(refusalLine)
+	order.Operation, refusal.Operation = workload.Order, workload.Order
+	if _, err := verifyEntries(testWorkload, entries, Options{}); err != nil {
+		t.Fatal(err)
+	}
+	refusal.Amount = 2
+	requireViolation(t, entries, Options{}, "the order of 2 in total was refused")
+	order.Values[1] = new("18")
+	requireViolation(t, entries, Options{}, "the order returned 18 for balance/{1}")
+}

@@ -179,11 +179,11 @@ func validateEntry(entry *history.Entry) error {
 		return fmt.Errorf("scheduled_ns %d, sent_ns %d and completed_ns %d are not ascending", entry.ScheduledNs, entry.SentNs, entry.CompletedNs)
 	case len(entry.Keys) == 0 || len(entry.Keys) > ledger.MaxKeysPerTransaction:
 		return fmt.Errorf("the key count %d is outside 1..%d", len(entry.Keys), ledger.MaxKeysPerTransaction)
-	case entry.Status == history.Refused && operation != workload.Transfer:
-		return fmt.Errorf("the %s was refused, but only a transfer can be", operation)
+	case entry.Status == history.Refused && !operation.IsTransfer():
+		return fmt.Errorf("the %s was refused, but only a transfer or an order can be", operation)
 	case len(entry.Values) != expectedValueCount:
 		return fmt.Errorf("the %s %s returned %d values, expected %d", entry.Status, operation, len(entry.Values), expectedValueCount)
-	case (operation == workload.Add || operation == workload.Transfer) && (entry.Amount < 1 || entry.Amount > math.MaxInt32):
+	case (operation == workload.Add || operation.IsTransfer()) && (entry.Amount < 1 || entry.Amount > math.MaxInt32):
 		return fmt.Errorf("amount %d is outside 1..%d", entry.Amount, math.MaxInt32)
 	case operation == workload.Insert && (entry.ValueBytes < 1 || entry.ValueBytes > ledger.MaxValueBytes):
 		return fmt.Errorf("value_bytes %d is outside 1..%d", entry.ValueBytes, ledger.MaxValueBytes)

@@ -43,12 +43,12 @@ func (l *collectionLog) applyTransaction(index int) error {
 	t := &l.transactions[index]
 	operation, accesses := t.getOperation(), l.getAccesses(t)
 	debit := t.amount * int64(len(accesses)-1)
-	if operation == workload.Transfer {
+	if operation.IsTransfer() {
 		key := accesses[0].key
 		if balance := l.readValue(key).number; t.isRefused != (balance < debit) {
 			outcome := map[bool]string{true: "refused", false: "applied"}[t.isRefused]
-			return newViolation(t.line, "%s:%d: the transfer of %d in total was %s, but %s holds %d (%s)",
-				l.Name, t.position, debit, outcome, key, balance, l.describeLastWrite(key))
+			return newViolation(t.line, "%s:%d: the %s of %d in total was %s, but %s holds %d (%s)",
+				l.Name, t.position, operation, debit, outcome, key, balance, l.describeLastWrite(key))
 		}
 		if t.isRefused {
 			return nil
@@ -60,9 +60,9 @@ func (l *collectionLog) applyTransaction(index int) error {
 			expected = l.readValue(claimed.key)
 		}
 		switch {
-		case operation == workload.Transfer && accessIndex == 0:
+		case operation.IsTransfer() && accessIndex == 0:
 			expected.number -= debit
-		case operation == workload.Transfer || operation == workload.Add:
+		case operation.IsTransfer() || operation == workload.Add:
 			expected.number += t.amount
 		}
 		if claimed.value != expected {

@@ -35,7 +35,7 @@ type Arrival struct {
 	// Source and SourceKey are set for a copy.
 	Source    *Collection
 	SourceKey Key
-	// Amount is set for an add and a transfer.
+	// Amount is set for an add and a transfer. That of an order is its number of lines.
 	Amount int64
 	// Document is set for a put.
 	Document []byte
@@ -190,6 +190,8 @@ func (s *Stream) DrawArrival() (*Arrival, error) {
 		arrival.Amount = 1
 	case Transfer:
 		arrival.Amount = 1 + random.Int64N(maxTransferAmount)
+	case Order:
+		arrival.Amount = int64(t.entry.LineCount)
 	case Get, Copy:
 	}
 	return arrival, nil

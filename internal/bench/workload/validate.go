@@ -92,6 +92,10 @@ func (w *Workload) validateMixEntry(entry *MixEntry) error {
 		minKeyCount = 2
 	case Put, Insert:
 		minValueBytes = 1
+	case Order:
+		if entry.KeyCount != 2 {
+			return fmt.Errorf("keys is %d, but an order has 2", entry.KeyCount)
+		}
 	case Get, Add, Copy:
 	default:
 		return fmt.Errorf("operation %q is not one of %v", entry.Operation, Operations)
@@ -104,6 +108,8 @@ func (w *Workload) validateMixEntry(entry *MixEntry) error {
 	switch {
 	case (entry.ReadsFrom != "") != (entry.Operation == Copy):
 		return errors.New("reads_from is required for a copy and not allowed for other operations")
+	case (entry.LineCount != 0) != (entry.Operation == Order):
+		return errors.New("lines is required for an order and not allowed for other operations")
 	case entry.ReadsFrom != "" && w.FindCollection(entry.ReadsFrom) < 0:
 		return fmt.Errorf("reads_from names the unknown collection %q", entry.ReadsFrom)
 	case entry.Operation == Insert && entry.Distribution.Kind != Uniform:
@@ -118,6 +124,7 @@ func (w *Workload) validateMixEntry(entry *MixEntry) error {
 		checkRange("keys", entry.KeyCount, minKeyCount, ledger.MaxKeysPerTransaction-sourceCount),
 		checkRange("shard_span", span, 1, entry.KeyCount+sourceCount),
 		checkRange("value_bytes", entry.ValueBytes, minValueBytes, ledger.MaxValueBytes),
+		checkRange("lines", entry.LineCount, 0, MaxOrderLineCount),
 		w.checkCompanies("submitters", entry.Submitters),
 		entry.Distribution.validate(),
 	); err != nil {

@@ -17,6 +17,7 @@ const (
 	MaxRate            = 100_000_000
 	MaxPhaseSeconds    = 30 * 24 * 3600
 	MaxZipfExponent    = 100
+	MaxOrderLineCount  = 1000
 )
 
 // ReadbackPhase names the phase that follows a workload's own phases.
@@ -36,10 +37,15 @@ const (
 	Transfer Operation = "transfer"
 	Copy     Operation = "copy"
 	Insert   Operation = "insert"
+	// Order calls a contract, which checks and stores an order, and transfers one unit for each of its lines.
+	Order Operation = "order"
 )
 
 // Operations lists every operation.
-var Operations = []Operation{Put, Get, Add, Transfer, Copy, Insert}
+var Operations = []Operation{Put, Get, Add, Transfer, Copy, Insert, Order}
+
+// IsTransfer reports whether the operation moves an amount out of its first balance, and is refused if that is too low.
+func (o Operation) IsTransfer() bool { return o == Transfer || o == Order }
 
 // Workload is a topology, its preloaded state and the load to offer.
 type Workload struct {
@@ -86,6 +92,7 @@ type MixEntry struct {
 	Distribution Distribution `json:"distribution"`
 	ValueBytes   int          `json:"value_bytes,omitempty"`
 	ReadsFrom    string       `json:"reads_from,omitempty"`
+	LineCount    int          `json:"lines,omitempty"`
 }
 
 // Scales are the factors applied to record counts, rates and durations.
