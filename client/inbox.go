@@ -70,7 +70,7 @@ func (t *route) queueNewCalls() bool {
 			continue
 		}
 		added.reservedBytes = t.sizer.chooseReservation(added.shape)
-		added.key.extraSteps = t.sizer.steps.takeExtraSteps(added.transaction)
+		added.key.extraSteps = t.sizer.steps.TakeExtraSteps(added.transaction)
 		t.queue.addCall(added.key, added.call, t.retries.latency.GetSmoothed(), added.submittedAt)
 	}
 	clear(calls)

@@ -6,6 +6,7 @@ import (
 
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/stephint"
 	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -38,6 +39,8 @@ type request struct {
 	// format is the one that sealed was built for.
 	format ledger.Format
 	retryCounts
+	// retrySteps is the declaration for the calls that the reply reports short of steps.
+	retrySteps int
 	// isExpensive is set once a block had too few steps for one of the calls.
 	isExpensive bool
 
@@ -80,7 +83,7 @@ func (r *request) renew(calls []*call) *request {
 }
 
 func (r *request) hasRoomFor(pending *call) bool {
-	return len(r.calls) < computeMaxCallCount(r.extraSteps) &&
+	return len(r.calls) < stephint.ComputeMaxCallCount(r.extraSteps) &&
 		r.byteCount+len(pending.getEncoding().Encoded) <= submission.MaxPayloadBytes &&
 		r.reservedBytes+pending.reservedBytes <= ledger.MaxReservedBytes
 }
@@ -169,7 +172,7 @@ func (r *request) completeCalls(replies []submission.Receipt) {
 	r.route.repliedAt.Store(new(time.Now()))
 	var retries, immediateRetries []*call
 	var retriesByShards map[uint64][]*call
-	counts, extraSteps := r.retryCounts, r.extraSteps
+	counts, extraSteps := r.retryCounts, max(r.extraSteps, r.retrySteps)
 	for index, pending := range r.calls {
 		result := &replies[index].Result
 		if result.Verdict != wire.Verdict_VERDICT_NOT_EXECUTED {
@@ -205,9 +208,6 @@ func (r *request) completeCalls(replies []submission.Receipt) {
 			continue
 		}
 		pending.setReason(convertReason(result.Reason))
-		if result.Reason == wire.Reason_REASON_BLOCK_STEPS_EXHAUSTED {
-			extraSteps = computeRetrySteps(r.extraSteps)
-		}
 		lacksBudget := result.Reason == wire.Reason_REASON_BLOCK_STEPS_EXHAUSTED || result.Reason == wire.Reason_REASON_RESULT_TOO_LARGE
 		if lacksBudget && pending.transaction.Query != nil {
 			r.route.queryShortageAt.Store(new(time.Now()))
@@ -228,7 +228,7 @@ func (r *request) completeCalls(replies []submission.Receipt) {
 		r.retryWithShards(calls, shards)
 	}
 	// Halving gets under a size budget, and the delay moves the retry to a later block.
-	for calls := range slices.Chunk(retries, min((len(r.calls)+1)/2, computeMaxCallCount(extraSteps))) {
+	for calls := range slices.Chunk(retries, min((len(r.calls)+1)/2, stephint.ComputeMaxCallCount(extraSteps))) {
 		retry := r.renew(calls)
 		retry.extraSteps = extraSteps
 		retry.readyAt = time.Now().Add(computeBackoff(r.notExecutedCount + r.budgetShortageCount))

@@ -197,9 +197,7 @@ func (t *route) removeAnswered(r *request, from *link, replies []submission.Rece
 			overBudgetCount++
 		}
 		t.sizer.recordResult(pending.shape, result)
-		if result.Reason == wire.Reason_REASON_BLOCK_STEPS_EXHAUSTED {
-			t.sizer.steps.recordShortage(pending.transaction, r.extraSteps)
-		}
+		r.retrySteps = max(r.retrySteps, t.sizer.steps.RecordResult(pending.transaction, r.extraSteps, result))
 		// A faulty orderer could order every read twice, and return only the second reply.
 		if result.Reason == wire.Reason_REASON_REPLAYED {
 			t.selector.recordRejection(from, now)
