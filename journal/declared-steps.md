@@ -75,3 +75,14 @@ With 66 nodes on four busy cores, `BenchmarkHeavyNeighbor` showed no gain: media
 
 **Rejected on paper.** A fixed rate of declared steps would throttle honest clients that declare more than they use. Treating large declarations as heavy only under
 overload lets all orderers admit together again once the queue is empty. Several clients still add up, as do a faulty orderer's calls.
+
+## The hint collapsed under a backlog
+
+**Cause.** A hint halved after 256 calls, and was dropped below 4,096 steps. Every call that was queued before the next shortage became known then failed, and its retry declared 32,768 steps,
+so an orderer held 42 calls. The longer queue delayed the feedback further.
+
+**Decision.** A hint falls only after one call, the probe, has executed with half of it, down to 512 steps. A call that was queued before the hint rose retries with the hint, and not with eight times its declaration.
+In `workloads/orders.json` on four cores, one run each, the old hint completed 2,079 of 6,000 offered tx/s, and the new one 14,486 of 20,000.
+
+**Rejected on paper.** Used steps in each reply would give an exact hint, but change signed bytes, so collections of earlier formats would keep the collapse.
+Keeping a hint for 30 s repeats the collapse every 30 s.

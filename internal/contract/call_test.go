@@ -281,3 +281,24 @@ func FuzzCallsAndApprovals(f *testing.F) {
 		}
 	})
 }
+
+func TestPrecomputedEffectNeedsTheSameInputs(t *testing.T) {
+	c := newTestChain()
+	transaction := require.Value(Parse(wire.Encode(&wire.Transaction{IdempotencyKey: []byte("k"), Operations: []*wire.Operation{
+		{Kind: &wire.Operation_Add{Add: &wire.Add{Key: []byte("n"), Amount: 1}}},
+	}})))
+	values := []*wire.Value{{Exists: true, Data: []byte("1")}}
+	forked := c.env.Fork()
+	precomputed := transaction.Precompute(forked, values)
+	transaction.Precompute(forked, []*wire.Value{{}})
+	if effect, isValid := precomputed.AdoptEffect(&c.env, values); !isValid || string(effect.Writes[0].Value.Data) != "2" {
+		t.Errorf("effect %v, isValid %t; expected a write of 2", effect, isValid)
+	}
+	if _, isValid := precomputed.AdoptEffect(&c.env, []*wire.Value{{Exists: true, Data: []byte("5")}}); isValid {
+		t.Error("the effect was adopted for another value")
+	}
+	c.install("evaluator", evaluatorSource)
+	if _, isValid := precomputed.AdoptEffect(&c.env, values); isValid {
+		t.Error("the effect was adopted for another registry")
+	}
+}

@@ -155,3 +155,19 @@ func TestBlockStepsAreBounded(t *testing.T) {
 		}
 	}
 }
+
+// Most of these calls are precomputed, in several windows. The upgrade invalidates those that follow it in its window.
+func TestParallelCallsMatchSerialExecution(t *testing.T) {
+	w, random := newWorld(t, getFixture(), 1, maker), rand.New(rand.NewPCG(3, 4))
+	w.commitBlock(w.private, w.private.newApproval(maker, 1))
+	drawRequests := func(count, secondShard int, version uint64) (requests []*request) {
+		for range count {
+			first, second := formatKeyOnShard(w, 0, random.IntN(500)), formatKeyOnShard(w, secondShard, 500+random.IntN(500))
+			requests = append(requests, w.private.newRequest(newSumCall(version, random.IntN(20), first, second)))
+		}
+		return requests
+	}
+	w.commitBlock(w.private, slices.Concat(drawRequests(300, 0, 1), drawRequests(30, 1, 1), []*request{w.private.newApproval(maker, 2)},
+		drawRequests(30, 1, 1), drawRequests(30, 1, 2))...)
+	w.checkAgainstModel()
+}

@@ -94,6 +94,9 @@ type sectionRun struct {
 	markerPositions map[contract.MarkerKey]uint64
 	// searches holds, by first marker slot, how far the section has been searched for writes that concern a proposal.
 	searches map[int32]*writeSearch
+	window   callWindow
+	// precomputed is nil, or the window's entry for the current transaction.
+	precomputed *contract.Precomputed
 }
 
 // RunShardSection executes the shard section of planned, and loads this shard's values for the cross section.

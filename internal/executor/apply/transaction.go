@@ -17,6 +17,7 @@ func (r *Run) executeSection(s *sectionRun) error {
 		if t.IsOutsideSlice {
 			continue
 		}
+		s.precomputed = r.findPrecomputed(s, index)
 		answer, err := r.executeTransaction(s, t)
 		if err != nil {
 			return err
@@ -27,6 +28,7 @@ func (r *Run) executeSection(s *sectionRun) error {
 			r.Answers = append(r.Answers, answer)
 		}
 	}
+	s.window, s.precomputed = callWindow{}, nil
 	r.storeMarkers(s)
 	return nil
 }
@@ -184,8 +186,7 @@ func (r *Run) collectArguments(s *sectionRun, t *plan.Transaction) (loadedBytes 
 // executeBody runs an admitted transaction on r.arguments with at most maxSteps, and changes no record.
 func (r *Run) executeBody(s *sectionRun, t *plan.Transaction, maxSteps int) (effect contract.Effect, err error) {
 	env := &r.environment
-	env.CallerRoles = t.Opened.GetRoles()
-	env.Position, env.Caller, env.Steps, env.UsedSteps = t.Position, t.Opened.GetCredential(), min(maxSteps, script.MaxSteps), 0
+	setTransaction(env, t, maxSteps)
 	if !env.Rules.DeclaresSteps {
 		env.Steps = min(maxSteps, s.getBlockSteps(t))
 	}
@@ -204,10 +205,19 @@ func (r *Run) executeBody(s *sectionRun, t *plan.Transaction, maxSteps int) (eff
 	case t.Body.Inspection != nil:
 		effect.Result, err = t.Body.Inspect(env, r.loader.newSystemLoader(r.Block.Header.FirstPosition-1))
 	default:
-		effect = t.Body.ComputeEffect(env, r.arguments)
+		var isPrecomputed bool
+		if effect, isPrecomputed = s.precomputed.AdoptEffect(env, r.arguments); !isPrecomputed {
+			effect = t.Body.ComputeEffect(env, r.arguments)
+		}
 	}
 	s.usedSteps += env.UsedSteps
 	return effect, err
+}
+
+// setTransaction sets the fields of env that differ between the transactions of a block, except the registry.
+func setTransaction(env *contract.Environment, t *plan.Transaction, maxSteps int) {
+	env.CallerRoles = t.Opened.GetRoles()
+	env.Position, env.Caller, env.Steps, env.UsedSteps = t.Position, t.Opened.GetCredential(), min(maxSteps, script.MaxSteps), 0
 }
 
 // getBlockSteps returns the most steps that the block allows t.
