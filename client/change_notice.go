@@ -90,7 +90,7 @@ func (n *changeNotices) requestNotices(source *collectionState, position uint64)
 // renewRequest reports whether l is connected to an orderer that sends notices.
 func (r *changeReport) renewRequest(l *link, source *collectionState, now time.Time) bool {
 	current, hasVersion := l.requestConnection(now).connection.(versionedConnection)
-	if !hasVersion || current.GetWireVersion() < wire.Version3 {
+	if !hasVersion {
 		return false
 	}
 	if now.Sub(r.requestedAt) >= noticeRenewalInterval {

@@ -99,7 +99,7 @@ func (a *Archive) HandleMessage(from ledger.NodeID, message *wire.Message) error
 	return nil
 }
 
-// getWholeRequest returns the BlockRequest in message, or nil. A former member gets the batches with their blocks, since a peer of v0.3.0 answers no request of it for them.
+// getWholeRequest returns the BlockRequest in message, or nil. A former member gets the batches with their blocks, which saves it the requests for them.
 func (a *Archive) getWholeRequest(from ledger.NodeID, message *wire.Message) *wire.BlockRequest {
 	request := message.GetBlockRequest()
 	if request.GetOmitBatches() && a.IsFormerMember(from) {

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"slices"
 
 	"pinegate.example/cordon/internal/fetch"
@@ -22,7 +21,7 @@ func (r *Replica) handleBlockRequest(from ledger.NodeID, message *wire.Message) 
 	request := message.GetBlockRequest()
 	r.Fetcher.ServeQuery(from, message, fetch.SelectPriority(request.GetFirstHeight(), r.committed.Height), func(respond fetch.Responder) {
 		// A voter of this cluster shares the fetch of the omitted batches.
-		if request.GetOmitBatches() && from.Cluster() == r.Self.Cluster() && !r.Fetcher.IsPreviousVersion(from) {
+		if request.GetOmitBatches() && from.Cluster() == r.Self.Cluster() {
 			if blocks := r.encodeBacklog(request.FirstHeight); len(blocks) > 0 {
 				respond(r.wrapBlocks(blocks), 0)
 				return
@@ -52,14 +51,15 @@ func (p *participant) wrapBlocks(blocks []*wire.Block) *wire.Message {
 
 // serveBlocks answers request with the epoch's blocks through committedHeight, and then with tail, which holds their successors.
 func (p *participant) serveBlocks(to ledger.NodeID, request *wire.BlockRequest, committedHeight uint64, tail []*wire.Block, respond fetch.Responder) {
-	omitsBatches := request.GetOmitBatches() && !p.Fetcher.IsPreviousVersion(to)
+	omitsBatches := request.GetOmitBatches()
 	_, isVoter := p.committee.FindSeat(to)
 	if !isVoter {
 		omitsBatches, tail = false, nil
 	}
 	firstHeight := max(request.GetFirstHeight(), p.committee.Genesis.Height+1)
-	byteLimit := int(min(cmp.Or(request.GetByteLimit(), maxFetchedBytes), maxFetchedBytes))
-	isResponseFull := func(blockCount, byteCount int) bool { return blockCount >= maxFetchedBlocks || byteCount >= byteLimit }
+	isResponseFull := func(blockCount, byteCount int) bool {
+		return blockCount >= maxFetchedBlocks || byteCount >= maxFetchedBytes
+	}
 	// A voter of another member may be far away, and gets more blocks per round trip.
 	isNearby := to.Cluster() == p.Self.Cluster()
 	respondWithTail := func(committed []*Block) {

@@ -47,42 +47,6 @@ func TestVoterCatchesUpDespitePeerThatReconnectsInsteadOfAnswering(t *testing.T)
 	}
 }
 
-// A response of version 0.2.0 cannot be canceled, so each repeated request may cost a whole copy.
-func TestOnlyHonestReconnectionResetsFetchTimeout(t *testing.T) {
-	w := newWorld(t, newFixture(1))
-	w.FindHost(w.committee.GetLeader(3)).SetWireVersion(wire.Version2)
-	lagging, faulty := w.startFetch(5), w.committee.GetLeader(2)
-	honestRequestCount := 0
-	var source ledger.NodeID
-	isReconnecting := true
-	// No response arrives, as on a congested link.
-	w.OnDeliver = func(_, to *simnet.Host, message *wire.Message) bool {
-		if message.GetBlockRequest() == nil {
-			return true
-		}
-		if source = to.GetID(); source != faulty {
-			honestRequestCount++
-		} else if isReconnecting {
-			lagging.HandleLinkUp(faulty)
-		}
-		return false
-	}
-	w.RunFor(time.Minute)
-	if honestRequestCount < 4 || honestRequestCount > 10 {
-		t.Errorf("the honest peers got %d requests in one minute, expected 4 to 10", honestRequestCount)
-	}
-
-	isReconnecting, source = false, 0
-	if !w.RunUntil(time.Minute, func() bool { return source == faulty }) {
-		t.Fatal("the faulty peer got no further request")
-	}
-	lagging.HandleLinkUp(w.committee.GetLeader(1))
-	lagging.HandleLinkUp(w.committee.GetLeader(4))
-	if !w.RunUntil(time.Second, func() bool { return source != faulty }) {
-		t.Error("a request keeps its long timeout after both honest peers have reconnected")
-	}
-}
-
 // The faulty peer answers with a notarized block that was abandoned. Its delays keep its
 // share of the time between those of the honest peers, so it gets every second request.
 func TestVoterCatchesUpDespitePeerThatSendsAbandonedBlock(t *testing.T) {

@@ -176,7 +176,11 @@ func (v *testVoter) HandleMessage(from ledger.NodeID, message *wire.Message) {
 		v.serveBatches(from, message)
 		return
 	}
-	if err := v.Replica.HandleMessage(from, message); err != nil {
+	handleMessage := v.Replica.HandleMessage
+	if message.GetBlocks() != nil {
+		handleMessage = v.HandleUnrequestedBlocks
+	}
+	if err := handleMessage(from, message); err != nil {
 		v.env.ReportMisbehavior(from, err)
 	}
 }

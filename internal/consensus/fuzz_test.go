@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/fetch/fetchtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
@@ -37,8 +38,8 @@ func recordMessages(t *testing.T, f *fixture, target ledger.NodeID) (messages []
 	hash := source.committed[2].Header.Hash
 	for _, message := range []*wire.Message{
 		{Body: &wire.Message_Blocks{Blocks: blocks}},
-		{Body: &wire.Message_BlockRequest{BlockRequest: &wire.BlockRequest{FirstHeight: 1, TipHash: hash[:]}}},
-		{Body: &wire.Message_BatchRequest{BatchRequest: &wire.BatchRequest{BlockHash: hash[:], BatchDigests: hash[:]}}},
+		fetchtest.MarkQuery(&wire.Message{Body: &wire.Message_BlockRequest{BlockRequest: &wire.BlockRequest{FirstHeight: 1, TipHash: hash[:]}}}),
+		{Body: &wire.Message_BatchRequest{BatchRequest: &wire.BatchRequest{BatchDigests: hash[:]}}},
 	} {
 		messages = append(messages, sentMessage{source.Self, wire.Encode(message)})
 	}

@@ -174,14 +174,7 @@ func (r *Replica) dispatchMessage(from ledger.NodeID, message *wire.Message) err
 		return r.handleStatus(from, body.Status)
 	case *wire.Message_BlockRequest:
 		r.handleBlockRequest(from, message)
-	case *wire.Message_Blocks:
-		// A voter of version 0.2.0 forwards the blocks that it has fetched.
-		_, err := r.addFetchedBlocks(from, body.Blocks.GetBlocks())
-		return err
-	case *wire.Message_BatchRequest:
-		if len(body.BatchRequest.GetBlockHash()) > 0 {
-			r.throttle.ServeRequest(from, func() int { return r.handleBatchRequest(from, body.BatchRequest) })
-		}
+	case *wire.Message_BatchRequest: // Only the mempool acts on it.
 	default:
 		return fmt.Errorf("unexpected %T", message.Body)
 	}

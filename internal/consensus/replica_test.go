@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/fetch/fetchtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
@@ -137,12 +138,13 @@ func TestBlockRequestsAreThrottled(t *testing.T) {
 	w.commitBatch(leader, w.buildBatch(1<<20))
 	responseCount := 0
 	w.OnSend = func(_ *simnet.Host, _ ledger.NodeID, message *wire.Message) {
-		if message.GetBlocks() != nil {
+		if message.GetFetch().GetPart() == wire.FetchPart_FETCH_PART_SIZE {
 			responseCount++
+			w.Schedule(0, func() { leader.HandleMessage(requester, fetchtest.BuildClose(message)) })
 		}
 	}
 	for range 1000 {
-		leader.HandleMessage(requester, &wire.Message{Body: &wire.Message_BlockRequest{BlockRequest: &wire.BlockRequest{}}})
+		leader.HandleMessage(requester, fetchtest.MarkQuery(&wire.Message{Body: &wire.Message_BlockRequest{BlockRequest: &wire.BlockRequest{}}}))
 		w.RunFor(time.Millisecond)
 	}
 	if responseCount < 60 || responseCount > 65 {

@@ -57,7 +57,9 @@ type world struct {
 	// writeObservers holds the functions that precede each write and sync of an executor, from its next start on.
 	writeObservers map[ledger.NodeID]func()
 	// freeBytes, if positive, is the free disk space that an executor measures, from its next start on.
-	freeBytes        uint64
+	freeBytes uint64
+	// updateFreeBytes, if set, runs before each measurement.
+	updateFreeBytes  func()
 	reserveDirectory *files.DiskDirectory
 }
 
@@ -103,7 +105,7 @@ func (w *world) addCluster(cluster ledger.ClusterID) {
 				return New(env, config, require.Value(ledger.NewDirectory(config.Directory, w.suite)), w.stores[id])
 			}
 			if w.freeBytes > 0 {
-				return New(env, w.findConfig(id), directory, smallDisk{w.stores[id], w.stores[id].GetFiles(), &w.freeBytes, w.getReserve(id)})
+				return New(env, w.findConfig(id), directory, smallDisk{w.stores[id], w.stores[id].GetFiles(), w, w.getReserve(id)})
 			}
 			if beforeWrite := w.writeObservers[id]; beforeWrite != nil {
 				return New(env, w.findConfig(id), directory, &kvtest.ObservedStore{Store: w.stores[id], BeforeWrite: beforeWrite})

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"pinegate.example/cordon/internal/executor/plan"
+	"pinegate.example/cordon/internal/fetch/fetchtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
@@ -189,7 +190,7 @@ func TestInvalidPeerMessagesAreHarmless(t *testing.T) {
 		for _, collection := range []ledger.CollectionID{w.all.collection.ID, w.private.collection.ID, 2} {
 			for _, body := range bodies {
 				message := &wire.Message{Collection: uint64(collection), Body: &wire.Message_Executor{Executor: body}}
-				w.network.FindHost(sender).GetEnv().Send(message, getExecutorID(0, 0))
+				w.network.FindHost(sender).GetEnv().Send(fetchtest.MarkQuery(message), getExecutorID(0, 0))
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/fetch/fetchtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
@@ -63,15 +64,17 @@ func TestServingPeersStaysWithinBudget(t *testing.T) {
 		w.network.MaxJobDelay = jobDelay
 		byteCount, answerCounts := 0, map[uint64]int{}
 		w.network.OnSend = func(_ *simnet.Host, _ ledger.NodeID, message *wire.Message) {
-			if part := message.GetExecutor().GetStatePart(); part != nil {
-				byteCount += len(part.Data)
+			switch header := message.Fetch; header.GetPart() {
+			case wire.FetchPart_FETCH_PART_SIZE, wire.FetchPart_FETCH_PART_RESPONSE:
+				byteCount += int(header.ByteCount) + len(message.GetExecutor().GetStatePart().GetData())
 				answerCounts[message.Collection]++
+				w.network.Schedule(0, func() { greedyPeer.GetEnv().Send(fetchtest.BuildClose(message), server) })
 			}
 		}
 		for range 1000 {
 			for part, log := range []*testLog{w.private, w.all, w.all} {
 				request := &wire.ExecutorMessage{Body: &wire.ExecutorMessage_PartRequest{PartRequest: &wire.PartRequest{Part: uint32(part)}}}
-				greedyPeer.GetEnv().Send(&wire.Message{Collection: uint64(log.collection.ID), Body: &wire.Message_Executor{Executor: request}}, server)
+				greedyPeer.GetEnv().Send(fetchtest.MarkQuery(&wire.Message{Collection: uint64(log.collection.ID), Body: &wire.Message_Executor{Executor: request}}), server)
 			}
 			w.network.RunFor(time.Millisecond)
 		}

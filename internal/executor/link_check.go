@@ -61,7 +61,7 @@ func (c *linkChecker) sendRequests() {
 }
 
 func (c *linkChecker) sendCheck(check *wire.LinkCheck, peer ledger.NodeID) {
-	if len(c.directory.Collections) > 0 && !c.env.IsLinkDown(peer) && c.env.GetWireVersion(peer) >= wire.Version4 {
+	if len(c.directory.Collections) > 0 && !c.env.IsLinkDown(peer) {
 		body := &wire.ExecutorMessage{Body: &wire.ExecutorMessage_LinkCheck{LinkCheck: check}}
 		c.env.Send(&wire.Message{Collection: uint64(c.directory.Collections[0].ID), Body: &wire.Message_Executor{Executor: body}}, peer)
 	}

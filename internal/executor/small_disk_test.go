@@ -10,17 +10,20 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// smallDisk is a store whose directory has freeBytes, less those of the reserve.
+// smallDisk is a store whose directory has world.freeBytes, less those of the reserve.
 type smallDisk struct {
 	kv.Store
 	files.Directory
-	freeBytes *uint64
-	reserve   files.Reserve
+	world   *world
+	reserve files.Reserve
 }
 
 func (d smallDisk) GetFiles() files.Directory { return d }
 func (d smallDisk) MeasureFreeBytes() (uint64, error) {
-	return *d.freeBytes - min(*d.freeBytes, d.reserve.MeasureBytes()), nil
+	if d.world.updateFreeBytes != nil {
+		d.world.updateFreeBytes()
+	}
+	return d.world.freeBytes - min(d.world.freeBytes, d.reserve.MeasureBytes()), nil
 }
 func (d smallDisk) GetReserve(string) files.Reserve { return d.reserve }
 

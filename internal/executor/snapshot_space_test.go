@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/fetch/fetchtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
@@ -51,6 +52,7 @@ func checkSnapshotsFitFreeSpace(t *testing.T, privateDelay time.Duration, faulty
 	}
 	diskBytes, w.freeBytes, w.isHistoryWithheld = requiredBytes, requiredBytes, true
 	w.emptyDisk()
+	w.updateFreeBytes = updateFreeBytes
 	for end := w.network.GetElapsed() + privateDelay + 5*time.Second; w.network.GetElapsed() < end; updateFreeBytes() {
 		w.network.RunFor(100 * time.Microsecond)
 	}
@@ -135,7 +137,7 @@ func TestReportedStoreCostCoversPermanentFiles(t *testing.T) {
 	}
 	request := &wire.ExecutorMessage_RecordRequest{RecordRequest: &wire.RecordRequest{Height: 1}}
 	body := &wire.Message_Executor{Executor: &wire.ExecutorMessage{Body: request}}
-	w.network.FindHost(peer).GetMachine().HandleMessage(requester, &wire.Message{Collection: uint64(w.all.collection.ID), Body: body})
+	w.network.FindHost(peer).GetMachine().HandleMessage(requester, fetchtest.MarkQuery(&wire.Message{Collection: uint64(w.all.collection.ID), Body: body}))
 	w.network.RunFor(time.Second)
 	if fileBytes := w.measureFileBytes(peer, "genesis", "values", "index"); reportedCost < fileBytes {
 		t.Errorf("the reported cost is %d, expected at least the %d bytes of the files", reportedCost, fileBytes)

@@ -33,8 +33,7 @@ type attempt struct {
 	transfer  *Transfer
 	peer      *peer
 	requestID uint64
-	// query has no FetchHeader if the peer runs version 0.2.0.
-	query *wire.Message
+	query     *wire.Message
 
 	// An attempt that is not promoted gets no further chunk than those of its query, which measure its rate.
 	isPromoted bool
@@ -58,9 +57,7 @@ func (t *Transfer) startAttempt(p *peer, chunkCount int, now time.Duration) *att
 	a := &attempt{transfer: t, peer: p, requestID: f.drawRequestID(), query: t.request.BuildQuery(p.id)}
 	a.startedAt, a.progressedAt, a.respondedAt = now, now, now
 	a.query.Collection = uint64(t.request.Collection)
-	if !f.IsPreviousVersion(p.id) {
-		a.query.Fetch = &wire.FetchHeader{Part: wire.FetchPart_FETCH_PART_QUERY, RequestId: a.requestID, ChunkCount: uint32(chunkCount)}
-	}
+	a.query.Fetch = &wire.FetchHeader{Part: wire.FetchPart_FETCH_PART_QUERY, RequestId: a.requestID, ChunkCount: uint32(chunkCount)}
 	a.updateWindows(func() { a.chunks = slices.Repeat([]chunk{{requestedAt: now}}, chunkCount) })
 	t.attempts, p.attempts = append(t.attempts, a), append(p.attempts, a)
 	f.env.Send(a.query, p.id)
@@ -134,11 +131,8 @@ func (a *attempt) getWaitStart() time.Duration {
 // getDeadline returns the time at which the attempt stalls.
 func (a *attempt) getDeadline() time.Duration {
 	t := a.transfer
-	switch {
-	case a.countPendingChunks() == 0:
+	if a.countPendingChunks() == 0 {
 		return never
-	case a.query.Fetch == nil:
-		return a.progressedAt + a.getPreviousVersionTimeout()
 	}
 	timeout := timing.ComputeBackoff(max(t.getMinTimeout(a.peer), 3*a.peer.recentWait, 3*t.fetcher.getCongestionDelay(a.peer)), maxTimeout, t.countBackoffs())
 	return a.getWaitStart() + timeout
@@ -292,7 +286,7 @@ func (a *attempt) finish(cause error) {
 	a.updateWindows(func() { a.isStalled = true })
 	isSame := func(other *attempt) bool { return other == a }
 	t.attempts, p.attempts = slices.DeleteFunc(t.attempts, isSame), slices.DeleteFunc(p.attempts, isSame)
-	if a.query.Fetch != nil && (cause != nil || a.byteCount > 0) {
+	if cause != nil || a.byteCount > 0 {
 		a.sendControl(wire.FetchAction_FETCH_ACTION_CLOSE, nil)
 	}
 	if cause != nil && !errors.Is(cause, ErrUnavailable) {

@@ -96,7 +96,7 @@ func (t *Transfer) releaseClaim() {
 
 // ListSharingPeers returns the peers that a request with a share key must have among its sources.
 func (f *Fetcher) ListSharingPeers() []ledger.NodeID {
-	return slices.DeleteFunc(slices.Clone(f.config.ClusterPeers), f.IsPreviousVersion)
+	return slices.Clone(f.config.ClusterPeers)
 }
 
 func (t *Transfer) notifyCluster(action wire.FetchAction) {

@@ -10,7 +10,6 @@
 //	peer.go       the score of a peer, and the window of a link
 //	claims.go     lets one node of a cluster fetch for all of them
 //	server.go     answers queries, at a bounded rate and with bounded memory
-//	previous.go   the adapter for peers of version 0.2.0
 //
 // Invariants:
 //

@@ -62,8 +62,6 @@ type Request struct {
 	// HandleResponse verifies and takes an untrusted message of any type. A nil result ends the request.
 	// Otherwise another source is asked, and any error but ErrUnavailable is reported as misbehavior.
 	HandleResponse func(source ledger.NodeID, response *wire.Message) error
-	// IsPreviousResponse recognizes the response of a peer of version 0.2.0, which has no request ID.
-	IsPreviousResponse func(message *wire.Message) bool
 	// HandleFailure, if set, runs whenever every source lacks the data or has long been silent. It may cancel the request.
 	HandleFailure func()
 
@@ -142,13 +140,9 @@ func (f *Fetcher) RejectPeer(id ledger.NodeID, cause error) {
 // The owner handles all others, and passes each query to ServeQuery.
 func (f *Fetcher) HandleMessage(from ledger.NodeID, message *wire.Message) (isHandled bool) {
 	switch header := message.Fetch; {
-	case (header != nil || message.GetFetchControl() != nil) && f.IsPreviousVersion(from):
-		f.env.ReportMisbehavior(from, errors.New("fetch message on a link of wire version 2"))
 	case message.GetFetchControl() != nil:
 		f.handleControl(from, message)
-	case header == nil:
-		return f.handlePreviousResponse(from, message)
-	case header.Part == wire.FetchPart_FETCH_PART_QUERY:
+	case header == nil, header.Part == wire.FetchPart_FETCH_PART_QUERY:
 		return false
 	default:
 		if a := f.getPeer(from).findAttempt(header.RequestId); a != nil {

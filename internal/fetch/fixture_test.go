@@ -83,7 +83,6 @@ func (w *world) buildRequest(receiver *fetchtest.Node, sources ...*fetchtest.Nod
 	}
 	return fetch.Request{
 		MaxBytes: 2 * dataBytes, BuildQuery: buildQuery, ListSources: func() []ledger.NodeID { return ids },
-		IsPreviousResponse: func(message *wire.Message) bool { return message.GetBatches() != nil },
 		HandleResponse: func(_ ledger.NodeID, response *wire.Message) error {
 			switch data := response.GetBatches().GetBatches(); {
 			case len(data) == 0:

@@ -78,7 +78,7 @@ type link struct {
 type peer struct {
 	id       ledger.NodeID
 	isRemote bool
-	// hasLinkEvent is false until the first connection, before which the version of the peer is unknown.
+	// hasLinkEvent is false until the first connection.
 	hasLinkEvent bool
 	attempts     []*attempt
 	// A peer may use its own window, which grows with what it delivers, or an equal share of that of its link.
@@ -224,7 +224,7 @@ func (p *peer) getScore(now time.Duration) time.Duration {
 		score = max(score, min(now-p.attempts[0].startedAt, maxScore))
 	}
 	if !p.hasLinkEvent {
-		score += 2 * maxScore // It would answer a query of version 0.2.0 with a whole response.
+		score += 2 * maxScore // A query would wait for the connection.
 	}
 	if p.isRemote {
 		score += remoteScore

@@ -23,29 +23,27 @@ const (
 )
 
 // Responder takes the response to a query, and the work that it took beyond its size, in bytes.
-// response may be nil only for a query without a FetchHeader, which then gets none.
 type Responder func(response *wire.Message, extraCostBytes int)
 
 // ServeQuery calls build once the rate of the sender allows it, unless the query has been closed by then.
 // The sender's other queries of that priority wait until build has called its argument, which it must do, now or later.
 func (f *Fetcher) ServeQuery(from ledger.NodeID, query *wire.Message, priority Priority, build func(Responder)) {
-	if f.IsPreviousVersion(from) {
-		query.Fetch = nil
+	if query.Fetch == nil {
+		return // Version 0.4.0 omits the header before its first connection to this node, and asks again once it is connected.
 	}
-	served := &servedQuery{collection: query.Collection, byteCount: query.SizeVT() + queryOverheadBytes, priority: priority, build: build}
-	if query.Fetch != nil {
-		// The received header may refer to its frame, which the sender can pad to any size.
-		served.header = &wire.FetchHeader{RequestId: query.Fetch.RequestId, ChunkCount: query.Fetch.ChunkCount}
+	served := &servedQuery{
+		collection: query.Collection, requestID: query.Fetch.RequestId, chunkCount: int(query.Fetch.ChunkCount),
+		byteCount: query.SizeVT() + queryOverheadBytes, priority: priority, build: build,
 	}
 	f.server.addQuery(from, served)
 }
 
 type servedQuery struct {
-	collection uint64
-	// header is nil in a query of version 0.2.0.
-	header    *wire.FetchHeader
-	byteCount int
-	priority  Priority
+	collection, requestID uint64
+	// chunkCount chunks may be sent without a chunk request.
+	chunkCount int
+	byteCount  int
+	priority   Priority
 	// build is nil once it has been called.
 	build func(Responder)
 }
@@ -95,10 +93,6 @@ func (s *server) getRequester(id ledger.NodeID) *requester {
 	return s.requesterByID[id]
 }
 
-func (q *servedQuery) hasRequestID(requestID uint64) bool {
-	return q.header != nil && q.header.RequestId == requestID
-}
-
 func (r *requester) findResponse(requestID uint64) *heldResponse {
 	for _, response := range r.responses {
 		if response.requestID == requestID {
@@ -130,20 +124,16 @@ func (r *requester) removeResponses(shouldRemove func(*heldResponse) bool) {
 
 func (s *server) addQuery(from ledger.NodeID, q *servedQuery) {
 	r := s.getRequester(from)
-	if q.header != nil {
-		// The first chunks of a repeated query may be in transit, so the requester decides which ones it lacks.
-		if response := r.findResponse(q.header.RequestId); response != nil {
-			s.sendSize(r, response)
-			return
-		}
-		if slices.ContainsFunc(r.queries, func(other *servedQuery) bool { return other.hasRequestID(q.header.RequestId) }) {
-			return
-		}
+	// The first chunks of a repeated query may be in transit, so the requester decides which ones it lacks.
+	if response := r.findResponse(q.requestID); response != nil {
+		s.sendSize(r, response)
+		return
+	}
+	if slices.ContainsFunc(r.queries, func(other *servedQuery) bool { return other.requestID == q.requestID }) {
+		return
 	}
 	if r.waitingBytes >= maxWaitingBytes {
-		if q.header != nil {
-			s.refuseRequest(from, q.collection, q.header.RequestId)
-		}
+		s.refuseRequest(from, q.collection, q.requestID)
 		return
 	}
 	r.queries, r.waitingBytes = append(r.queries, q), r.waitingBytes+q.byteCount
@@ -213,7 +203,7 @@ func (s *server) buildResponse(r *requester, q *servedQuery) {
 	build(func(response *wire.Message, extraCostBytes int) {
 		costBytes := q.byteCount + response.SizeVT() + extraCostBytes
 		r.nextBuildAt[q.priority] = s.clock.getElapsed() + time.Duration(costBytes)*time.Second/maxServedBytesPerSecond
-		if slices.Contains(r.queries, q) && response != nil {
+		if slices.Contains(r.queries, q) {
 			s.sendResponse(r, q, response)
 		}
 		r.removeQueries(func(other *servedQuery) bool { return other == q })
@@ -223,24 +213,22 @@ func (s *server) buildResponse(r *requester, q *servedQuery) {
 
 func (s *server) sendResponse(r *requester, q *servedQuery, message *wire.Message) {
 	message.Collection = q.collection
-	if interceptor, isSimulated := s.env.(node.ResponseInterceptor); isSimulated && q.header != nil && message.SizeVT() > ChunkBytes {
+	if interceptor, isSimulated := s.env.(node.ResponseInterceptor); isSimulated && message.SizeVT() > ChunkBytes {
 		if message = interceptor.InterceptResponse(message, r.id); message == nil {
 			return
 		}
 	}
-	if q.header == nil || message.SizeVT() <= ChunkBytes {
-		if q.header != nil {
-			message.Fetch = &wire.FetchHeader{Part: wire.FetchPart_FETCH_PART_RESPONSE, RequestId: q.header.RequestId}
-		}
+	if message.SizeVT() <= ChunkBytes {
+		message.Fetch = &wire.FetchHeader{Part: wire.FetchPart_FETCH_PART_RESPONSE, RequestId: q.requestID}
 		s.env.Send(message, r.id)
 		return
 	}
-	response := &heldResponse{requestID: q.header.RequestId, envelope: buildEnvelope(message), encoded: wire.Encode(message)}
+	response := &heldResponse{requestID: q.requestID, envelope: buildEnvelope(message), encoded: wire.Encode(message)}
 	chunkCount := countChunks(len(response.encoded))
 	response.remainingChunkCount, response.expiresAt = 2*chunkCount, s.clock.getElapsed()+heldResponseTimeout
 	r.responses, r.heldBytes = append(r.responses, response), r.heldBytes+len(response.encoded)
 	s.sendSize(r, response)
-	for index := range min(int(q.header.ChunkCount), chunkCount) {
+	for index := range min(q.chunkCount, chunkCount) {
 		s.sendChunk(r, response, index)
 	}
 }
@@ -289,7 +277,7 @@ func (s *server) handleChunkRequest(from ledger.NodeID, message *wire.Message) {
 
 func (s *server) closeRequest(from ledger.NodeID, requestID uint64) {
 	r := s.getRequester(from)
-	r.removeQueries(func(q *servedQuery) bool { return q.hasRequestID(requestID) })
+	r.removeQueries(func(q *servedQuery) bool { return q.requestID == requestID })
 	r.removeResponses(func(response *heldResponse) bool { return response.requestID == requestID })
 	s.scheduleTimer()
 }

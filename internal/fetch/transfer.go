@@ -301,22 +301,18 @@ func (t *Transfer) selectSource(hasAttempt bool, now time.Duration) (source *pee
 	var best, bestWithRoom *peer
 	bestScore, bestScoreWithRoom := never, never
 	for _, id := range t.request.ListSources() {
-		p, isPreviousVersion := t.fetcher.getPeer(id), t.fetcher.IsPreviousVersion(id)
-		if slices.Contains(t.askedPeers, p) || t.fetcher.env.IsLinkDown(id) || p.excludedUntil > t.exclusionsAsOf ||
-			isPreviousVersion && hasAttempt && !t.canProbePreviousVersion(now) {
+		p := t.fetcher.getPeer(id)
+		if slices.Contains(t.askedPeers, p) || t.fetcher.env.IsLinkDown(id) || p.excludedUntil > t.exclusionsAsOf {
 			continue
 		}
-		hasRoom := func() bool {
-			return p.hasRoom(hasAttempt, now) && (!isPreviousVersion || !p.isServingCollection(t.request.Collection))
-		}
-		if p == t.preferredPeer && hasRoom() {
+		if p == t.preferredPeer && p.hasRoom(hasAttempt, now) {
 			return p, true
 		}
 		score := p.getScore(now)
 		if score < bestScore {
 			best, bestScore = p, score
 		}
-		if score < bestScoreWithRoom && hasRoom() {
+		if score < bestScoreWithRoom && p.hasRoom(hasAttempt, now) {
 			bestWithRoom, bestScoreWithRoom = p, score
 		}
 	}

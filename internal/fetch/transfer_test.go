@@ -201,24 +201,22 @@ func TestUnfinishedResponsesOfOnePeerAreBounded(t *testing.T) {
 	}
 }
 
-func TestPeerOfPreviousVersionGetsOneQueryPerCollection(t *testing.T) {
+// Version 0.4.0 sends such a query before its first connection to a peer.
+func TestQueryWithoutHeaderIsIgnoredWithoutBlame(t *testing.T) {
 	w := newWorld(t, 1)
 	receiver, source := w.receivers[0], w.receivers[1]
-	source.Host.SetWireVersion(wire.Version2)
-	w.ResetConnection(receiver.Host, source.Host)
-	w.RunFor(time.Second)
-	source.Response = wrapData(w.data)
-	w.SetConditions(source.Host, receiver.Host, simnet.Conditions{MinDelay: 150 * time.Millisecond, MaxDelay: 150 * time.Millisecond})
-	var transfers []*fetch.Transfer
-	for index := range 6 {
-		request := w.buildRequest(receiver, source)
-		request.Collection = ledger.CollectionID(index % 2)
-		transfers = append(transfers, receiver.Fetcher.StartTransfer(request))
+	source.Response = wrapData([]byte("one small block"))
+	answerCount := 0
+	w.OnSend = func(from *simnet.Host, _ ledger.NodeID, _ *wire.Message) {
+		if from == source.Host {
+			answerCount++
+		}
 	}
-	if w.RunFor(100 * time.Millisecond); len(source.Queries) != 2 || source.Queries[0].Fetch != nil {
-		t.Fatalf("the peer got %v, expected two queries without a header", source.Queries)
+	request := w.buildRequest(receiver, source)
+	receiver.Host.GetEnv().Send(request.BuildQuery(source.Host.GetID()), source.Host.GetID())
+	if w.RunFor(time.Second); len(source.Queries) != 1 || answerCount != 0 || len(w.Misbehaviors) != 0 {
+		t.Errorf("%d queries caused %d answers and the reports %v, expected one query without either", len(source.Queries), answerCount, w.Misbehaviors)
 	}
-	w.awaitTransfers(time.Second, transfers...)
 }
 
 func TestQuickMinimalResponsesGetOnlyTheirShareOfTime(t *testing.T) {

@@ -13,15 +13,12 @@ const (
 )
 
 // BuildReceiptMessages returns the messages that prove answers to one client connection. The answers belong to the bundle
-// of tree, are in its order, and have no paths yet. From wire.Version3, several replies share one multiproof.
-func BuildReceiptMessages(collection CollectionID, tree *merkle.Tree, answers []*wire.Receipts, version wire.ProtocolVersion) []*wire.Message {
+// of tree, are in its order, and have no paths yet. Several replies share one multiproof.
+func BuildReceiptMessages(collection CollectionID, tree *merkle.Tree, answers []*wire.Receipts) []*wire.Message {
 	var messages []*wire.Message
 	for len(answers) > 0 {
-		message, count := &wire.Message{Collection: uint64(collection)}, 1
-		if version >= wire.Version3 {
-			count = countSharingAnswers(answers)
-		}
-		if version >= wire.Version3 && (count > 1 || len(answers[0].Replies) > 1) {
+		message, count := &wire.Message{Collection: uint64(collection)}, countSharingAnswers(answers)
+		if count > 1 || len(answers[0].Replies) > 1 {
 			message.Body = &wire.Message_BundleReceipts{BundleReceipts: buildBundleReceipts(tree, answers[:count])}
 		} else {
 			message.Body = &wire.Message_Receipts{Receipts: addPaths(tree, answers[0])}

@@ -168,7 +168,7 @@ type Env interface {
 	TrackTransmission(collection ledger.CollectionID, peer ledger.NodeID) TransmissionTracker
 	// IsLinkDown reports whether the last link event of peer was HandleLinkDown.
 	IsLinkDown(peer ledger.NodeID) bool
-	// GetWireVersion returns the version of the latest connection to peer, and wire.Version2 before the first. It changes
+	// GetWireVersion returns the version of the latest connection to peer, and wire.OldestVersion before the first. It changes
 	// only just before HandleLinkUp. A message that is queued for one connection is never sent on a later one.
 	GetWireVersion(peer ledger.NodeID) wire.ProtocolVersion
 	// NewTimer returns a stopped timer that calls fire on the event loop.

@@ -12,10 +12,10 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// submitOverConnection submits from a new client that has the given wire version, and returns the submission once it is delivered.
-func (c *testCluster) submitOverConnection(version wire.ProtocolVersion) []byte {
+// submitOverConnection submits from a new client, and returns the submission once it is delivered.
+func (c *testCluster) submitOverConnection() []byte {
 	script, encoded := &simnet.Script{}, c.encodeSubmission(privateName, 1, nil)
-	c.AddClient(ownCluster.Company, script.Build).SetWireVersion(version)
+	c.AddClient(ownCluster.Company, script.Build)
 	script.Env.Send(&wire.Message{Collection: uint64(c.subject.collection.ID), Body: &wire.Message_Submission{Submission: encoded}}, c.subject.self)
 	c.RunFor(200 * time.Millisecond)
 	c.clientMessages = nil
@@ -47,7 +47,7 @@ func forgeSignature(valid *wire.Release) *wire.Release {
 
 func TestFirstCopyIsForwardedOnce(t *testing.T) {
 	c := startCluster(t)
-	valid := c.buildRelease(c.submitOverConnection(wire.Version3))
+	valid := c.buildRelease(c.submitOverConnection())
 	checkError(t, c.subject.releases.HandleRelease(ownCluster.Filter(0, 0), valid), "")
 	c.checkAnswers(valid, "valid unverified")
 	if !c.subject.intake.HasWaiters() || c.subject.intake.GetAnsweredHeight() != 0 {
@@ -59,24 +59,16 @@ func TestFirstCopyIsForwardedOnce(t *testing.T) {
 	}
 }
 
-func TestVersion2ClientGetsOnlyVerifiedCopies(t *testing.T) {
-	c := startCluster(t)
-	valid := c.buildRelease(c.submitOverConnection(wire.Version2))
-	c.sendRelease(0, forgeSignature(valid))
-	c.sendRelease(1, valid)
-	c.checkAnswers(valid, "valid")
-}
-
 func TestForgedFirstCopyIsFollowedByVerifiedCopy(t *testing.T) {
 	c := startCluster(t)
-	valid := c.buildRelease(c.submitOverConnection(wire.Version3))
+	valid := c.buildRelease(c.submitOverConnection())
 	c.sendRelease(0, forgeSignature(valid))
 	c.sendRelease(1, valid)
 	c.checkAnswers(valid, "forged unverified", "valid")
 
 	// The filter's suspension ends, but its copies are not forwarded again.
 	c.RunFor(time.Minute)
-	encoded := c.submitOverConnection(wire.Version3)
+	encoded := c.submitOverConnection()
 	valid = c.buildBundleRelease(2, c.subject.history.delivered.Height, encoded)
 	c.sendRelease(0, forgeSignature(valid))
 	c.sendRelease(1, valid)
@@ -89,7 +81,7 @@ func TestOversizedForgeryIsNotForwarded(t *testing.T) {
 	for name, replies := range map[string][][]byte{"reply count": {{1}, {1}}, "reply size": {make([]byte, 2<<20)}} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
-			encoded := c.submitOverConnection(wire.Version3)
+			encoded := c.submitOverConnection()
 			valid, id := c.buildRelease(encoded), ledger.ComputeSubmissionID(encoded)
 			forged, statement := forgeSignature(valid), &wire.Statement{Collection: uint64(c.subject.collection.ID), Company: 1, Sequence: 1, Height: 1}
 			forged.Body = submission.BuildBundle(&wire.Bundle{Submissions: []*wire.SubmissionReplies{{SubmissionId: id[:], Replies: replies}}}, statement)

@@ -156,7 +156,7 @@ func (h *horizonTracker) advance() {
 
 func (h *horizonTracker) sendStatus(status *wire.RetentionStatus, peers []ledger.NodeID) {
 	for _, peer := range peers {
-		if peer != h.log.self && h.log.env.GetWireVersion(peer) >= wire.Version3 && !proto.Equal(status, h.sent[peer]) {
+		if peer != h.log.self && !proto.Equal(status, h.sent[peer]) {
 			h.sent[peer] = status
 			h.log.send(&wire.Message{Body: &wire.Message_RetentionStatus{RetentionStatus: status}}, peer)
 		}

@@ -17,17 +17,11 @@ func (o *Orderer) answerKeyCheck(client ledger.NodeID, request *wire.Message) {
 	}
 	if log := o.logByID[id]; log != nil {
 		answer.KeyEpoch = max(answer.KeyEpoch, log.history.committed.KeyEpoch)
-		if o.env.GetWireVersion(client) >= wire.Version3 {
-			answer.FormatVersion = log.history.committed.FormatVersion
-		}
-		if o.env.GetWireVersion(client) >= wire.Version4 {
-			answer.AnsweredAtNs = log.getAdmissionTime().UnixNano()
-			answer.RestartPosition = max(log.collection.Restarts.GetPosition(), log.history.committed.Restarts.GetPosition())
-		}
+		answer.FormatVersion = log.history.committed.FormatVersion
+		answer.AnsweredAtNs = log.getAdmissionTime().UnixNano()
+		answer.RestartPosition = max(log.collection.Restarts.GetPosition(), log.history.committed.Restarts.GetPosition())
 	}
-	if o.env.GetWireVersion(client) >= wire.Version3 {
-		answer.KeyCertificate = o.releaseKey.Certificate
-	}
+	answer.KeyCertificate = o.releaseKey.Certificate
 	o.env.Send(&wire.Message{Collection: request.Collection, Body: &wire.Message_KeyCheck{KeyCheck: answer}}, client)
 }
 

@@ -62,7 +62,7 @@ func (l *collectionLog) isArchiveQuery(peer ledger.NodeID, message *wire.Message
 	company := peer.Cluster().Company
 	isQuery := (message.GetStatus() != nil || message.GetBlockRequest() != nil) && l.findArchive(message.Epoch) != nil
 	// The mempool selects the batches of those epochs.
-	isFetch := message.GetFetchControl() != nil || message.GetBatchFetch() != nil && message.Fetch != nil && !slices.Contains(l.committee.Members, company)
+	isFetch := message.GetFetchControl() != nil || message.GetBatchFetch() != nil && !slices.Contains(l.committee.Members, company)
 	// A member that was omitted before it started could not execute the reads in those blocks, since its hold has ended.
 	return peer.Role() == ledger.RoleOrderer && !l.started.isLate[company] && slices.ContainsFunc(l.pastEpochs, func(epoch pastEpoch) bool {
 		return slices.Contains(epoch.committee.Members, company) && (isQuery && epoch.committee.Epoch == message.Epoch || isFetch)

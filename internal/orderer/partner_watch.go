@@ -48,7 +48,7 @@ func (w *partnerWatch) startRound() {
 		for _, peer := range log.clusterPeers {
 			if log.env.IsLinkDown(peer) {
 				delete(w.witnesses[log], peer)
-			} else if log.env.GetWireVersion(peer) >= wire.Version4 {
+			} else {
 				log.send(&wire.Message{Body: &wire.Message_PartnerCheck{PartnerCheck: &wire.PartnerCheck{}}}, peer)
 			}
 		}
@@ -59,7 +59,6 @@ func (w *partnerWatch) startRound() {
 func (w *partnerWatch) handleCheck(from ledger.NodeID, log *collectionLog, check *wire.PartnerCheck) {
 	switch {
 	case log == nil:
-	case log.env.GetWireVersion(from) < wire.Version4: // The sender may have reconnected with an earlier program since.
 	case !check.Answer:
 		answer := &wire.PartnerCheck{Answer: true, ReachesPartners: w.probePartners(log)}
 		log.send(&wire.Message{Body: &wire.Message_PartnerCheck{PartnerCheck: answer}}, from)

@@ -66,8 +66,10 @@ func TestInvalidReleaseDoesNotConsumeTheReceipt(t *testing.T) {
 			c.sendRelease(0, forged)
 			c.requireMisbehavior(ownCluster.Filter(0, 0), expected)
 			c.sendRelease(1, valid)
-			if len(c.clientMessages) != 1 || !bytes.Equal(c.clientMessages[0].GetReceipts().GetSignature(), valid.Signature) {
-				t.Errorf("the client got %v, expected one valid receipt", c.clientMessages)
+			if expected == "threshold signature" {
+				c.checkAnswers(valid, "forged unverified", "valid")
+			} else {
+				c.checkAnswers(valid, "valid unverified")
 			}
 		})
 	}

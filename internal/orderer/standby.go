@@ -143,7 +143,6 @@ func (s *standby) buildRequest() fetch.Request {
 			}
 			return &wire.Message{Epoch: epoch, Body: &wire.Message_BlockRequest{BlockRequest: request}}
 		},
-		IsPreviousResponse: func(message *wire.Message) bool { return message.GetBlocks() != nil },
 	}
 }
 

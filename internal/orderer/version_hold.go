@@ -95,7 +95,6 @@ func (h *versionHold) sendRequest() {
 	isHeld := log.history.committed.HoldsVersions()
 	if isRequested != isHeld || !h.hasSent && (isRequested || h.isRequested) {
 		h.isRequested, h.hasSent = isRequested, true
-		// Every voter of a log in format 4 knows the message. GetWireVersion does not show that for a peer without a connection.
 		log.send(&wire.Message{Body: &wire.Message_VersionHold{VersionHold: &wire.VersionHold{IsRequested: isRequested}}}, log.listOtherVoters()...)
 		h.handleRequest(log.self, isRequested)
 	}

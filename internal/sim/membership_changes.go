@@ -10,7 +10,6 @@ import (
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/submission"
-	"pinegate.example/cordon/internal/wire"
 )
 
 // HasMembershipChanges reports whether RunSeed ends with RunMembershipChanges, as it does for a quarter of the seeds.
@@ -138,9 +137,6 @@ func (w *World) startClosure(c *chain, _ ledger.CompanyID) func() error {
 
 // buildMembershipChange returns nil if the operator of approver would be refused.
 func (w *World) buildMembershipChange(c *chain, approver ledger.CompanyID, closes bool, omitted ...ledger.CompanyID) *ledger.MembershipChange {
-	if slices.ContainsFunc(w.Nodes, func(n *Node) bool { return n.wireVersion < wire.Version3 }) {
-		return nil
-	}
 	member := w.GetOperator(approver).Member
 	change, err := member.BuildMembershipChange(member.Directory.FindCollection(c.collection.ID), omitted, closes)
 	if err != nil {

@@ -8,14 +8,16 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// DrawFirstFormat returns the format in which RunSeed starts: format 2 for a third of the seeds, and format 3 for a sixth.
-// Half of the nodes then start with the wire version of that format.
+// DrawFirstFormat returns the format in which RunSeed starts: format 2 for a third of the seeds, and formats 3 and 4 for a sixth each.
+// Half of the nodes then start with the oldest wire version.
 func DrawFirstFormat(seed uint64) ledger.Format {
 	switch random := rand.New(rand.NewPCG(seed, 30)); {
 	case random.IntN(3) == 0:
 		return ledger.Format2
 	case random.IntN(4) == 0:
 		return ledger.Format3
+	case random.IntN(3) == 0:
+		return ledger.Format4
 	default:
 		return ledger.CurrentFormat
 	}

@@ -10,7 +10,6 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/require"
-	"pinegate.example/cordon/internal/sim/byzantine"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -28,7 +27,7 @@ func startPreviousRelease(t *testing.T, format ledger.Format) *World {
 }
 
 func TestCollectionChangesFormatOnceEveryMemberHasApproved(t *testing.T) {
-	for _, format := range []ledger.Format{ledger.Format2, ledger.Format3} {
+	for _, format := range []ledger.Format{ledger.Format2, ledger.Format3, ledger.Format4} {
 		t.Run(fmt.Sprintf("from format %d", format), func(t *testing.T) { upgradeEachCompany(t, format) })
 	}
 }
@@ -68,51 +67,27 @@ func checkFormatStatus(t *testing.T, id ledger.NodeID, status node.CollectionSta
 	}
 }
 
-func TestMessageUnknownToWireVersion2IsViolation(t *testing.T) {
+func TestMessageUnknownToWireVersion4IsViolation(t *testing.T) {
 	for _, message := range []*wire.Message{
-		{Body: &wire.Message_Announcements{Announcements: &wire.Announcements{}}},
 		{Body: &wire.Message_Rejection{Rejection: &wire.Rejection{Reason: 99}}},
 		{Body: &wire.Message_Approvals{Approvals: &wire.ChangeApprovals{
-			Approvals: []*wire.ChangeApproval{{Change: wire.Encode(ledger.NewFormatChange(1, ledger.Format3))}},
+			Approvals: []*wire.ChangeApproval{{Change: wire.Encode(ledger.NewFormatChange(1, ledger.Format5))}},
 		}}},
 	} {
-		w := startPreviousRelease(t, ledger.Format2)
+		w := startPreviousRelease(t, ledger.Format4)
 		message.Collection = uint64(w.Collections[0].ID)
 		w.Nodes[0].Host.GetEnv().Send(message, w.Nodes[1].ID)
-		if w.violation == nil || !strings.Contains(w.violation.Error(), "in wire version 2") {
+		if w.violation == nil || !strings.Contains(w.violation.Error(), "in wire version 4") {
 			t.Errorf("the violation after %v is %v, expected one of the wire version", message, w.violation)
 		}
 	}
 }
 
-func TestOnlyFaultyClientMayGetChangeNoticeInWireVersion2(t *testing.T) {
-	w := startPreviousRelease(t, ledger.Format2)
-	collection := w.FindCollection("a")
-	notice := &wire.Message{Collection: uint64(collection.ID), Body: &wire.Message_ChangeNotice{ChangeNotice: &wire.ChangeNotice{}}}
-	noticeCount := 0
-	w.SendObservers = append(w.SendObservers, func(from, _ ledger.NodeID, message *wire.Message) {
-		if from.Role() == ledger.RoleOrderer && message.GetChangeNotice() != nil {
-			noticeCount++
+func TestFieldThatASchemaLacksIsUnknown(t *testing.T) {
+	message := &wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{Answer: true}}}
+	for schema, isKnown := range map[string]bool{"Message 42\nPing 1 2": true, "Message 42\nPing 1": false, "Message 1\nPing 1 2": false} {
+		if err := parseWireSchema(schema).checkFields(message.ProtoReflect()); (err == nil) != isKnown {
+			t.Errorf("the check against %q returned %v", schema, err)
 		}
-	})
-	_, send, err := w.NewFaultyClient(1, 1)
-	require.NoError(t, err)
-	send(byzantine.Addressed{Cluster: collection.Committee[0], Message: notice})
-	require.NoError(t, w.RunFor(time.Second))
-	if noticeCount == 0 {
-		t.Error("no orderer answered the faulty client")
-	}
-	w.Nodes[0].Host.GetEnv().Send(notice, w.Clients[0].Host.GetID())
-	if w.violation == nil || !strings.Contains(w.violation.Error(), "in wire version 2") {
-		t.Errorf("the violation after a notice to an honest client is %v, expected one of the wire version", w.violation)
-	}
-}
-
-func TestOfferOfFormat4InWireVersion3IsViolation(t *testing.T) {
-	w := startPreviousRelease(t, ledger.Format3)
-	offer := &wire.ChangeApprovals{Approvals: []*wire.ChangeApproval{{Change: wire.Encode(ledger.NewFormatChange(1, ledger.Format4))}}}
-	w.Nodes[0].Host.GetEnv().Send(&wire.Message{Collection: uint64(w.Collections[0].ID), Body: &wire.Message_Approvals{Approvals: offer}}, w.Nodes[1].ID)
-	if w.violation == nil || !strings.Contains(w.violation.Error(), "in wire version 3") {
-		t.Errorf("the violation is %v, expected one of the wire version", w.violation)
 	}
 }

@@ -15,20 +15,14 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-var (
-	//go:embed wire_version2.txt
-	version2Schema string
-	//go:embed wire_version3.txt
-	version3Schema string
-	//go:embed wire_version4.txt
-	version4Schema string
-)
+//go:embed wire_version4.txt
+var version4Schema string
 
 // wireSchema holds the field or value numbers that a release knows, by the name of their message or enum.
 type wireSchema map[protoreflect.Name][]string
 
 var getReleasedSchemas = sync.OnceValue(func() map[wire.ProtocolVersion]wireSchema {
-	return map[wire.ProtocolVersion]wireSchema{wire.Version2: parseWireSchema(version2Schema), wire.Version3: parseWireSchema(version3Schema), wire.Version4: parseWireSchema(version4Schema)}
+	return map[wire.ProtocolVersion]wireSchema{wire.Version4: parseWireSchema(version4Schema)}
 })
 
 func parseWireSchema(text string) wireSchema {
@@ -44,10 +38,6 @@ func parseWireSchema(text string) wireSchema {
 func (w *World) checkWireVersion(from *simnet.Host, to ledger.NodeID, message *wire.Message) {
 	version := from.PredictWireVersion(to)
 	if version == wire.CurrentVersion || !w.isHonest(from.GetID()) {
-		return
-	}
-	// A notice answers a request of the same type, which only a faulty client sends on a connection of wire.Version2.
-	if message.GetChangeNotice() != nil && to.Role() == ledger.RoleClient && !w.isHonest(to) {
 		return
 	}
 	err := getReleasedSchemas()[version].checkFields(message.ProtoReflect())

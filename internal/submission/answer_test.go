@@ -38,31 +38,29 @@ func (f *fixture) executeSharedBundle(awaitedCount int) (b sharedBundle) {
 	return b
 }
 
-func (b sharedBundle) buildMessages(version wire.ProtocolVersion) []*wire.Message {
+func (b sharedBundle) buildMessages() []*wire.Message {
 	answers := make([]*wire.Receipts, len(b.expected))
 	for index, receipts := range b.expected {
 		answers[index] = proto.CloneOf(receipts)
 		answers[index].Paths = nil
 	}
-	return ledger.BuildReceiptMessages(1, b.tree, answers, version)
+	return ledger.BuildReceiptMessages(1, b.tree, answers)
 }
 
-func TestEachWireVersionYieldsTheSameReceipts(t *testing.T) {
+func TestMultiproofsYieldTheSameReceiptsAsPaths(t *testing.T) {
 	const awaitedCount = ledger.MaxRepliesPerMultiproof/2 + 3
 	bundle := newFixture(t).executeSharedBundle(awaitedCount)
-	for version, expectedCount := range map[wire.ProtocolVersion]int{wire.Version2: awaitedCount, wire.Version3: 2} {
-		var answers []submission.Answer
-		messages := bundle.buildMessages(version)
-		for _, message := range messages {
-			answers = append(answers, submission.ListAnswers(message)...)
-		}
-		if len(messages) != expectedCount || len(answers) != awaitedCount {
-			t.Fatalf("version %d has %d answers in %d messages, expected %d in %d", version, len(answers), len(messages), awaitedCount, expectedCount)
-		}
-		for index, answer := range answers {
-			if _, err := bundle.sealed[index].OpenAnswer(answer); err != nil || !proto.Equal(answer.Receipts, bundle.expected[index]) {
-				t.Errorf("answer %d of version %d differs from its receipts, or fails with %v", index, version, err)
-			}
+	var answers []submission.Answer
+	messages := bundle.buildMessages()
+	for _, message := range messages {
+		answers = append(answers, submission.ListAnswers(message)...)
+	}
+	if len(messages) != 2 || len(answers) != awaitedCount {
+		t.Fatalf("%d answers in %d messages, expected %d in 2", len(answers), len(messages), awaitedCount)
+	}
+	for index, answer := range answers {
+		if _, err := bundle.sealed[index].OpenAnswer(answer); err != nil || !proto.Equal(answer.Receipts, bundle.expected[index]) {
+			t.Errorf("answer %d differs from its receipts, or fails with %v", index, err)
 		}
 	}
 }
@@ -83,7 +81,7 @@ func TestChangedMultiproofInvalidatesEveryAnswer(t *testing.T) {
 			shared.Multiproof = bundle.tree.BuildMultiproof(indexes)
 		},
 	} {
-		message := bundle.buildMessages(wire.Version3)[0]
+		message := bundle.buildMessages()[0]
 		change(message.GetBundleReceipts())
 		for index, answer := range submission.ListAnswers(message) {
 			if _, err := bundle.sealed[index].OpenAnswer(answer); err == nil {

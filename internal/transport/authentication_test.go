@@ -187,10 +187,10 @@ func TestPeerWithProtocolOfFormat1IsRefused(t *testing.T) {
 	consortium := transporttest.NewConsortium(t)
 	address := consortium.GetAddress(0, startNode(t, consortium, maker.Orderer(0)).id)
 	partner := consortium.BuildNodeConfig(t, supplier.Orderer(0)).Tls
-	if _, _, err := dialWithProtocol(t, address, partner, 1, "cordon/1"); err == nil {
-		t.Error("the handshake of a node with protocol cordon/1 succeeded")
+	if _, _, err := dialWithProtocol(t, address, partner, 1, "cordon/3"); err == nil {
+		t.Error("the handshake of a node with protocol cordon/3 succeeded")
 	}
-	if _, _, err := dialWithProtocol(t, address, consortium.BuildClientProfile(t, maker.Company).Tls, 1, "cordon/1"); err == nil {
-		t.Error("the handshake of a client with protocol cordon/1 succeeded")
+	if _, _, err := dialWithProtocol(t, address, consortium.BuildClientProfile(t, maker.Company).Tls, 1, "cordon/3"); err == nil {
+		t.Error("the handshake of a client with protocol cordon/3 succeeded")
 	}
 }

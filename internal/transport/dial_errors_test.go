@@ -80,7 +80,7 @@ func TestClientNamesOrdererWithProtocolOfFormat1(t *testing.T) {
 	key := require.Value(x509.ParsePKCS8PrivateKey(identity.PrivateKey))
 	listener := require.Value(tls.Listen("tcp", consortium.GetAddress(0, orderer), &tls.Config{
 		Certificates: []tls.Certificate{{Certificate: [][]byte{identity.Certificate}, PrivateKey: key}},
-		NextProtos:   []string{"cordon/1"}, MinVersion: tls.VersionTLS13,
+		NextProtos:   []string{"cordon/3"}, MinVersion: tls.VersionTLS13,
 	}))
 	defer listener.Close()
 	go func() {
@@ -93,7 +93,7 @@ func TestClientNamesOrdererWithProtocolOfFormat1(t *testing.T) {
 	if err == nil {
 		require.NoError(t, conn.Close())
 	}
-	if err == nil || !strings.Contains(err.Error(), "still runs v0.1.0") {
+	if err == nil || !strings.Contains(err.Error(), "a release before v0.4.0") {
 		t.Errorf("the error is %v, expected one that names the orderer's version", err)
 	}
 }

@@ -34,7 +34,7 @@ type activity struct {
 }
 
 func (n *Network) hasHeartbeats(l *link) bool {
-	return l.peer.Role() == n.self.Role() && l.peer.Role() != ledger.RoleFilter && l.wireVersion >= wire.Version3
+	return l.peer.Role() == n.self.Role() && l.peer.Role() != ledger.RoleFilter
 }
 
 func (n *Network) isHeartbeat(l *link, message *wire.Message) bool {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/transport/transporttest"
 )
@@ -39,25 +38,6 @@ func TestHeartbeatsKeepIdleConnection(t *testing.T) {
 	}
 	b.sendMessages(a.id, buildAck(consortium.Shared, 3))
 	a.expectAck(3)
-}
-
-func TestPeerOfPreviousReleaseNeitherGetsNorOwesHeartbeats(t *testing.T) {
-	consortium := transporttest.NewConsortium(t)
-	for _, collection := range consortium.GetDirectory(maker.Executor(0)).Collections {
-		collection.Format = ledger.Format2
-	}
-	a := startNode(t, consortium, maker.Executor(0))
-	conn, _, err := dialWithProtocol(t, consortium.GetAddress(0, a.id), consortium.BuildNodeConfig(t, maker.Executor(1)).Tls, 1, "cordon/2")
-	requireNoError(t, err)
-	a.expectEvent(linkUpEvent)
-	writeCount := a.getStatistics().WriteCount
-	for range 2 * transport.MaxSilentIntervals {
-		a.runOnLoop(a.network.CheckActivity)
-	}
-	writeBytes(t, conn, buildFrame(buildAck(consortium.Shared, 1)))
-	if a.expectAck(1); a.getStatistics().WriteCount != writeCount {
-		t.Error("the node wrote to a peer of version 2")
-	}
 }
 
 func TestConnectionIsReplacedAtByteLimitOfItsKeys(t *testing.T) {

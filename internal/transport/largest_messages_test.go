@@ -98,7 +98,7 @@ func listLargestBetweenOrderers() []proto.Message {
 		&wire.Probe{Checkpoint: buildLargestCheckpoint()}, &wire.Ack{Checkpoint: buildLargestCheckpoint()},
 		&wire.CertificateRevocation{Fingerprints: make([]byte, contract.MaxRevokedClients*len(transport.Fingerprint{})), Signature: make([]byte, 64)},
 		// These have only fields of a fixed size.
-		&wire.BlockRequest{}, &wire.IntervalRequest{}, &wire.SlowOrderers{}, &wire.CatchUpRequest{}, &wire.Ping{},
+		&wire.BlockRequest{}, &wire.SlowOrderers{}, &wire.CatchUpRequest{}, &wire.Ping{},
 		&wire.BudgetRequest{}, &wire.BlockInterval{}, &wire.RetentionStatus{}, &wire.VersionHold{},
 		&wire.FetchControl{ChunkIndexes: repeatElement[uint32](4095, 4096)}, &wire.DeliveryRequest{},
 		&wire.Deliveries{Deliveries: repeatElement(&wire.Delivery{CrossBatches: splitBytes(ledger.MaxBlockBytes/8, ledger.MaxBatchesPerBlock)}, 16)},

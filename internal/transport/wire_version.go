@@ -54,7 +54,7 @@ func (a *authenticator) checkWireVersion(peer ledger.NodeID, version wire.Protoc
 func explainVersionError(err error) error {
 	// Package tls does not export the type of a received alert.
 	if remote, found := errors.AsType[*net.OpError](err); found && remote.Err.Error() == alertNoApplicationProtocol.Error() {
-		return fmt.Errorf("%w: the peer still runs v0.1.0, or a release that no longer supports this program; see docs/upgrade.md", err)
+		return fmt.Errorf("%w: the peer runs a release before v0.4.0, or one that no longer supports this program; see docs/upgrade.md", err)
 	}
 	return err
 }

@@ -20,14 +20,14 @@ func TestEachConnectionNegotiatesItsWireVersion(t *testing.T) {
 			t.Errorf("the wire version is %d, expected %d", actual, expected)
 		}
 	}
-	checkVersion(wire.Version2)
+	checkVersion(wire.OldestVersion)
 	identity := consortium.BuildNodeConfig(t, peer).Tls
 	// Each later connection follows a rollback of the peer.
-	for index, protocol := range []string{"cordon/5", "cordon/4", "cordon/3", "cordon/2"} {
+	for index, protocol := range []string{"cordon/5", "cordon/4"} {
 		_, _, err := dialWithProtocol(t, consortium.GetAddress(0, target.id), identity, byte(index+1), protocol)
 		requireNoError(t, err)
 		target.expectEvent(linkUpEvent)
-		checkVersion([]wire.ProtocolVersion{wire.Version5, wire.Version4, wire.Version3, wire.Version2}[index])
+		checkVersion([]wire.ProtocolVersion{wire.Version5, wire.Version4}[index])
 	}
 
 	profile := consortium.BuildClientProfile(t, maker.Company)
@@ -42,7 +42,7 @@ func TestOwnNodeOfEarlierWireVersionIsRefusedOnceFormatIsApproved(t *testing.T) 
 	consortium := transporttest.NewConsortium(t)
 	address := consortium.GetAddress(0, startNode(t, consortium, maker.Orderer(0)).id)
 	identity := consortium.BuildNodeConfig(t, maker.Orderer(1)).Tls
-	for _, protocol := range []string{"cordon/2", "cordon/3", "cordon/4"} {
+	for _, protocol := range []string{"cordon/4"} {
 		if _, _, err := dialWithProtocol(t, address, identity, 1, protocol); err == nil {
 			t.Errorf("the handshake of the company's own node with protocol %s succeeded", protocol)
 		}

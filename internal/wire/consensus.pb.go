@@ -477,8 +477,6 @@ type BlockRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	FirstHeight uint64                 `protobuf:"varint,1,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
 	TipHash     []byte                 `protobuf:"bytes,2,opt,name=tip_hash,json=tipHash,proto3" json:"tip_hash,omitempty"`
-	// If nonzero, the response ends with the block that reaches this size.
-	ByteLimit uint32 `protobuf:"varint,3,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
 	// The receiver may omit the batches of a block if the response has its finalization, or that of a descendant.
 	// Without a tip_hash, the response must then end with a finalized block.
 	OmitBatches   bool `protobuf:"varint,4,opt,name=omit_batches,json=omitBatches,proto3" json:"omit_batches,omitempty"`
@@ -528,13 +526,6 @@ func (x *BlockRequest) GetTipHash() []byte {
 		return x.TipHash
 	}
 	return nil
-}
-
-func (x *BlockRequest) GetByteLimit() uint32 {
-	if x != nil {
-		return x.ByteLimit
-	}
-	return 0
 }
 
 func (x *BlockRequest) GetOmitBatches() bool {
@@ -802,8 +793,6 @@ func (x *Incarnation) GetSignature() *Signature {
 // BatchRequest tells a leader that the sender did not get the named batches of a proposal from their origin.
 type BatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only from version 0.2.0, to which the leader repeats this proposal with those batches.
-	BlockHash []byte `protobuf:"bytes,1,opt,name=block_hash,json=blockHash,proto3" json:"block_hash,omitempty"`
 	// Concatenated digests.
 	BatchDigests  []byte `protobuf:"bytes,2,opt,name=batch_digests,json=batchDigests,proto3" json:"batch_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -838,13 +827,6 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
 	return file_cordon_v1_consensus_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *BatchRequest) GetBlockHash() []byte {
-	if x != nil {
-		return x.BlockHash
-	}
-	return nil
 }
 
 func (x *BatchRequest) GetBatchDigests() []byte {
@@ -1105,13 +1087,11 @@ const file_cordon_v1_consensus_proto_rawDesc = "" +
 	"\abatches\x18\x02 \x03(\fR\abatches\x122\n" +
 	"\vcertificate\x18\x03 \x01(\v2\x10.cordon.v1.VotesR\vcertificate\x12%\n" +
 	"\x0eremote_digests\x18\x04 \x03(\fR\rremoteDigests\x12'\n" +
-	"\x0fomitted_digests\x18\x05 \x03(\fR\x0eomittedDigests\"\x8e\x01\n" +
+	"\x0fomitted_digests\x18\x05 \x03(\fR\x0eomittedDigests\"u\n" +
 	"\fBlockRequest\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x19\n" +
-	"\btip_hash\x18\x02 \x01(\fR\atipHash\x12\x1d\n" +
-	"\n" +
-	"byte_limit\x18\x03 \x01(\rR\tbyteLimit\x12!\n" +
-	"\fomit_batches\x18\x04 \x01(\bR\vomitBatches\"8\n" +
+	"\btip_hash\x18\x02 \x01(\fR\atipHash\x12!\n" +
+	"\fomit_batches\x18\x04 \x01(\bR\vomitBatchesJ\x04\b\x03\x10\x04\"8\n" +
 	"\x06Blocks\x12(\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x10.cordon.v1.BlockR\x06blocksJ\x04\b\x02\x10\x03\"\xd6\x03\n" +
 	"\x06Status\x12\x12\n" +
@@ -1136,11 +1116,9 @@ const file_cordon_v1_consensus_proto_rawDesc = "" +
 	"\vIncarnation\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x122\n" +
-	"\tsignature\x18\x03 \x01(\v2\x14.cordon.v1.SignatureR\tsignature\"R\n" +
-	"\fBatchRequest\x12\x1d\n" +
-	"\n" +
-	"block_hash\x18\x01 \x01(\fR\tblockHash\x12#\n" +
-	"\rbatch_digests\x18\x02 \x01(\fR\fbatchDigests\"k\n" +
+	"\tsignature\x18\x03 \x01(\v2\x14.cordon.v1.SignatureR\tsignature\"9\n" +
+	"\fBatchRequest\x12#\n" +
+	"\rbatch_digests\x18\x02 \x01(\fR\fbatchDigestsJ\x04\b\x01\x10\x02\"k\n" +
 	"\fAttestations\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1e\n" +
 	"\n" +

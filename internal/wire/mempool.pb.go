@@ -173,9 +173,7 @@ type BatchFetch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The concatenated digests of batches that may not be ordered yet.
 	OfferedDigests []byte `protobuf:"bytes,1,opt,name=offered_digests,json=offeredDigests,proto3" json:"offered_digests,omitempty"`
-	// With version 0.2.0, the overdue flag of that offer, which the answer repeats.
-	Overdue bool `protobuf:"varint,2,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	// Batches of blocks that may be committed. Version 0.2.0 accepts them only from its own cluster.
+	// Batches of blocks that may be committed.
 	Blocks        []*BlockDigests `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -216,13 +214,6 @@ func (x *BatchFetch) GetOfferedDigests() []byte {
 		return x.OfferedDigests
 	}
 	return nil
-}
-
-func (x *BatchFetch) GetOverdue() bool {
-	if x != nil {
-		return x.Overdue
-	}
-	return false
 }
 
 func (x *BatchFetch) GetBlocks() []*BlockDigests {
@@ -739,12 +730,11 @@ const file_cordon_v1_mempool_proto_rawDesc = "" +
 	"\x06fanout\x18\x05 \x01(\x0e2\x11.cordon.v1.FanoutR\x06fanout\x126\n" +
 	"\x17uploading_submission_id\x18\x06 \x01(\fR\x15uploadingSubmissionId\x12\x1d\n" +
 	"\n" +
-	"early_copy\x18\a \x01(\bR\tearlyCopyJ\x04\b\x03\x10\x04\"\x80\x01\n" +
+	"early_copy\x18\a \x01(\bR\tearlyCopyJ\x04\b\x03\x10\x04\"l\n" +
 	"\n" +
 	"BatchFetch\x12'\n" +
-	"\x0foffered_digests\x18\x01 \x01(\fR\x0eofferedDigests\x12\x18\n" +
-	"\aoverdue\x18\x02 \x01(\bR\aoverdue\x12/\n" +
-	"\x06blocks\x18\x03 \x03(\v2\x17.cordon.v1.BlockDigestsR\x06blocks\"\x94\x01\n" +
+	"\x0foffered_digests\x18\x01 \x01(\fR\x0eofferedDigests\x12/\n" +
+	"\x06blocks\x18\x03 \x03(\v2\x17.cordon.v1.BlockDigestsR\x06blocksJ\x04\b\x02\x10\x03\"\x94\x01\n" +
 	"\fBlockDigests\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\adigests\x18\x02 \x01(\fR\adigests\x12-\n" +

@@ -99,7 +99,7 @@ type Message struct {
 	Collection uint64                 `protobuf:"fixed64,1,opt,name=collection,proto3" json:"collection,omitempty"`
 	// The epoch of a consensus message between voters.
 	Epoch uint32 `protobuf:"varint,26,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Set in the query and the response of a fetch, except to and from version 0.2.0.
+	// Set in the query and the response of a fetch.
 	Fetch *FetchHeader `protobuf:"bytes,90,opt,name=fetch,proto3" json:"fetch,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
@@ -118,7 +118,6 @@ type Message struct {
 	//	*Message_Blocks
 	//	*Message_BatchRequest
 	//	*Message_ClockCheck
-	//	*Message_IntervalRequest
 	//	*Message_BudgetRequest
 	//	*Message_Approvals
 	//	*Message_SlowOrderers
@@ -343,15 +342,6 @@ func (x *Message) GetClockCheck() *ClockCheck {
 	if x != nil {
 		if x, ok := x.Body.(*Message_ClockCheck); ok {
 			return x.ClockCheck
-		}
-	}
-	return nil
-}
-
-func (x *Message) GetIntervalRequest() *IntervalRequest {
-	if x != nil {
-		if x, ok := x.Body.(*Message_IntervalRequest); ok {
-			return x.IntervalRequest
 		}
 	}
 	return nil
@@ -655,7 +645,6 @@ type Message_Rejection struct {
 }
 
 type Message_BundleReceipts struct {
-	// Since wire version 3.
 	BundleReceipts *BundleReceipts `protobuf:"bytes,133,opt,name=bundle_receipts,json=bundleReceipts,proto3,oneof"`
 }
 
@@ -665,7 +654,7 @@ type Message_KeyCheck struct {
 }
 
 type Message_ChangeNotice struct {
-	// Between a client and an orderer, since wire version 3.
+	// Between a client and an orderer.
 	ChangeNotice *ChangeNotice `protobuf:"bytes,120,opt,name=change_notice,json=changeNotice,proto3,oneof"`
 }
 
@@ -705,11 +694,6 @@ type Message_BatchRequest struct {
 
 type Message_ClockCheck struct {
 	ClockCheck *ClockCheck `protobuf:"bytes,77,opt,name=clock_check,json=clockCheck,proto3,oneof"`
-}
-
-type Message_IntervalRequest struct {
-	// From any orderer of a member to the leader.
-	IntervalRequest *IntervalRequest `protobuf:"bytes,24,opt,name=interval_request,json=intervalRequest,proto3,oneof"`
 }
 
 type Message_BudgetRequest struct {
@@ -786,7 +770,6 @@ type Message_VersionHold struct {
 }
 
 type Message_PartnerCheck struct {
-	// Since wire version 4.
 	PartnerCheck *PartnerCheck `protobuf:"bytes,149,opt,name=partner_check,json=partnerCheck,proto3,oneof"`
 }
 
@@ -879,8 +862,6 @@ func (*Message_BatchRequest) isMessage_Body() {}
 
 func (*Message_ClockCheck) isMessage_Body() {}
 
-func (*Message_IntervalRequest) isMessage_Body() {}
-
 func (*Message_BudgetRequest) isMessage_Body() {}
 
 func (*Message_Approvals) isMessage_Body() {}
@@ -950,11 +931,11 @@ type KeyCheck struct {
 	AskedAtNs int64 `protobuf:"fixed64,1,opt,name=asked_at_ns,json=askedAtNs,proto3" json:"asked_at_ns,omitempty"`
 	// In the answer, the highest key epoch that the orderer has seen committed, or that its company has approved.
 	KeyEpoch uint32 `protobuf:"varint,2,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
-	// In an answer of wire version 3, the format of the last block that the orderer has seen committed.
+	// In an answer, the format of the last block that the orderer has seen committed.
 	FormatVersion uint32 `protobuf:"varint,3,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	// In an answer of wire version 4, the time from which the orderer measures the lifetime of a submission.
+	// In an answer, the time from which the orderer measures the lifetime of a submission.
 	AnsweredAtNs int64 `protobuf:"fixed64,4,opt,name=answered_at_ns,json=answeredAtNs,proto3" json:"answered_at_ns,omitempty"`
-	// In an answer of wire version 4, the first position after the collection's last restart, or zero.
+	// In an answer, the first position after the collection's last restart, or zero.
 	RestartPosition uint64 `protobuf:"varint,5,opt,name=restart_position,json=restartPosition,proto3" json:"restart_position,omitempty"`
 	// In an answer, as in Receipts.
 	KeyCertificate []byte `protobuf:"bytes,10,opt,name=key_certificate,json=keyCertificate,proto3" json:"key_certificate,omitempty"`
@@ -1412,12 +1393,12 @@ type Announcement struct {
 	RequiredHeight uint64 `protobuf:"varint,3,opt,name=required_height,json=requiredHeight,proto3" json:"required_height,omitempty"`
 	// No cross section through this height makes the sender's cluster wait for another shard's orderers.
 	ExchangedHeight uint64 `protobuf:"varint,4,opt,name=exchanged_height,json=exchangedHeight,proto3" json:"exchanged_height,omitempty"`
-	// From wire version 4. Zero, unless the sender's executors lag by over 5 s. It is then the first block that they may not have executed.
+	// Zero, unless the sender's executors lag by over 5 s. It is then the first block that they may not have executed.
 	FirstBackloggedHeight uint64 `protobuf:"varint,5,opt,name=first_backlogged_height,json=firstBackloggedHeight,proto3" json:"first_backlogged_height,omitempty"`
-	// From wire version 4. Zero, unless the sender votes on the collection and has been cut off from a quorum of it.
+	// Zero, unless the sender votes on the collection and has been cut off from a quorum of it.
 	// It is the maximum value during that isolation, and then the height that the collection had reached by its end.
 	MinFreshHeight uint64 `protobuf:"varint,6,opt,name=min_fresh_height,json=minFreshHeight,proto3" json:"min_fresh_height,omitempty"`
-	// From wire version 4. The sender defers a read below this height because of an isolation, unless that read may be stale.
+	// The sender defers a read below this height because of an isolation, unless that read may be stale.
 	DeferralHeight uint64 `protobuf:"varint,7,opt,name=deferral_height,json=deferralHeight,proto3" json:"deferral_height,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1871,52 +1852,6 @@ func (x *ChangeApprovals) GetApprovals() []*ChangeApproval {
 	return nil
 }
 
-// IntervalRequest asks the leader of a shared collection for fewer blocks. Only v0.2.0 sends or obeys it.
-type IntervalRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The minimum time between blocks, in steps of 16 ms; at most 15.
-	StepCount     uint32 `protobuf:"varint,1,opt,name=step_count,json=stepCount,proto3" json:"step_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *IntervalRequest) Reset() {
-	*x = IntervalRequest{}
-	mi := &file_cordon_v1_message_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *IntervalRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*IntervalRequest) ProtoMessage() {}
-
-func (x *IntervalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use IntervalRequest.ProtoReflect.Descriptor instead.
-func (*IntervalRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *IntervalRequest) GetStepCount() uint32 {
-	if x != nil {
-		return x.StepCount
-	}
-	return 0
-}
-
 // BudgetRequest asks a committee to delay each vote by 2 times 2^step times the block's work, because the sender's executors lag.
 type BudgetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1928,7 +1863,7 @@ type BudgetRequest struct {
 
 func (x *BudgetRequest) Reset() {
 	*x = BudgetRequest{}
-	mi := &file_cordon_v1_message_proto_msgTypes[17]
+	mi := &file_cordon_v1_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +1875,7 @@ func (x *BudgetRequest) String() string {
 func (*BudgetRequest) ProtoMessage() {}
 
 func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[17]
+	mi := &file_cordon_v1_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +1888,7 @@ func (x *BudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetRequest.ProtoReflect.Descriptor instead.
 func (*BudgetRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{17}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BudgetRequest) GetStep() uint32 {
@@ -1963,7 +1898,7 @@ func (x *BudgetRequest) GetStep() uint32 {
 	return 0
 }
 
-// RetentionStatus says which blocks an orderer no longer needs. Other members get only company_height. Since wire version 3.
+// RetentionStatus says which blocks an orderer no longer needs. Other members get only company_height.
 type RetentionStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's retention and its cluster's stable checkpoint have passed this height.
@@ -1978,7 +1913,7 @@ type RetentionStatus struct {
 
 func (x *RetentionStatus) Reset() {
 	*x = RetentionStatus{}
-	mi := &file_cordon_v1_message_proto_msgTypes[18]
+	mi := &file_cordon_v1_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +1925,7 @@ func (x *RetentionStatus) String() string {
 func (*RetentionStatus) ProtoMessage() {}
 
 func (x *RetentionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[18]
+	mi := &file_cordon_v1_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +1938,7 @@ func (x *RetentionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionStatus.ProtoReflect.Descriptor instead.
 func (*RetentionStatus) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{18}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RetentionStatus) GetReleasedHeight() uint64 {
@@ -2027,7 +1962,7 @@ func (x *RetentionStatus) GetHorizon() uint64 {
 	return 0
 }
 
-// VersionHold tells a collection's voters whether the sender has a dependent that one of its members has not started. Since wire version 4.
+// VersionHold tells a collection's voters whether the sender has a dependent that one of its members has not started.
 type VersionHold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IsRequested   bool                   `protobuf:"varint,1,opt,name=is_requested,json=isRequested,proto3" json:"is_requested,omitempty"`
@@ -2037,7 +1972,7 @@ type VersionHold struct {
 
 func (x *VersionHold) Reset() {
 	*x = VersionHold{}
-	mi := &file_cordon_v1_message_proto_msgTypes[19]
+	mi := &file_cordon_v1_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +1984,7 @@ func (x *VersionHold) String() string {
 func (*VersionHold) ProtoMessage() {}
 
 func (x *VersionHold) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[19]
+	mi := &file_cordon_v1_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +1997,7 @@ func (x *VersionHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionHold.ProtoReflect.Descriptor instead.
 func (*VersionHold) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{19}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *VersionHold) GetIsRequested() bool {
@@ -2085,7 +2020,7 @@ type BlockInterval struct {
 
 func (x *BlockInterval) Reset() {
 	*x = BlockInterval{}
-	mi := &file_cordon_v1_message_proto_msgTypes[20]
+	mi := &file_cordon_v1_message_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2032,7 @@ func (x *BlockInterval) String() string {
 func (*BlockInterval) ProtoMessage() {}
 
 func (x *BlockInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[20]
+	mi := &file_cordon_v1_message_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2045,7 @@ func (x *BlockInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockInterval.ProtoReflect.Descriptor instead.
 func (*BlockInterval) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{20}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BlockInterval) GetStep() uint32 {
@@ -2143,7 +2078,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_cordon_v1_message_proto_msgTypes[21]
+	mi := &file_cordon_v1_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2090,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[21]
+	mi := &file_cordon_v1_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2103,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{21}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Probe) GetFirst() uint64 {
@@ -2227,7 +2162,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_cordon_v1_message_proto_msgTypes[22]
+	mi := &file_cordon_v1_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2174,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[22]
+	mi := &file_cordon_v1_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2187,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{22}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Ack) GetNext() uint64 {
@@ -2339,7 +2274,7 @@ type Receipts struct {
 	Paths   [][]byte `protobuf:"bytes,6,rep,name=paths,proto3" json:"paths,omitempty"`
 	// The encoded ReleaseKeyCertificate of the cluster's release key. Empty for its first key.
 	KeyCertificate []byte `protobuf:"bytes,10,opt,name=key_certificate,json=keyCertificate,proto3" json:"key_certificate,omitempty"`
-	// The orderer has not verified the signature. If that is invalid, it sends a verified copy later. Since wire version 3.
+	// The orderer has not verified the signature. If that is invalid, it sends a verified copy later.
 	IsUnverified  bool `protobuf:"varint,11,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2347,7 +2282,7 @@ type Receipts struct {
 
 func (x *Receipts) Reset() {
 	*x = Receipts{}
-	mi := &file_cordon_v1_message_proto_msgTypes[23]
+	mi := &file_cordon_v1_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2294,7 @@ func (x *Receipts) String() string {
 func (*Receipts) ProtoMessage() {}
 
 func (x *Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[23]
+	mi := &file_cordon_v1_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2307,7 @@ func (x *Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
 func (*Receipts) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{23}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Receipts) GetSubmissionId() []byte {
@@ -2449,7 +2384,7 @@ type BundleReceipts struct {
 
 func (x *BundleReceipts) Reset() {
 	*x = BundleReceipts{}
-	mi := &file_cordon_v1_message_proto_msgTypes[24]
+	mi := &file_cordon_v1_message_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2396,7 @@ func (x *BundleReceipts) String() string {
 func (*BundleReceipts) ProtoMessage() {}
 
 func (x *BundleReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[24]
+	mi := &file_cordon_v1_message_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2409,7 @@ func (x *BundleReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleReceipts.ProtoReflect.Descriptor instead.
 func (*BundleReceipts) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{24}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BundleReceipts) GetStatement() []byte {
@@ -2530,7 +2465,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_cordon_v1_message_proto_msgTypes[25]
+	mi := &file_cordon_v1_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2542,7 +2477,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_message_proto_msgTypes[25]
+	mi := &file_cordon_v1_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2555,7 +2490,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_message_proto_rawDescGZIP(), []int{25}
+	return file_cordon_v1_message_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Rejection) GetSubmissionId() []byte {
@@ -2576,7 +2511,7 @@ var File_cordon_v1_message_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\xd5\x16\n" +
+	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\x92\x16\n" +
 	"\aMessage\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -2601,8 +2536,7 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x06blocks\x18\x12 \x01(\v2\x11.cordon.v1.BlocksH\x00R\x06blocks\x12>\n" +
 	"\rbatch_request\x18\x13 \x01(\v2\x17.cordon.v1.BatchRequestH\x00R\fbatchRequest\x128\n" +
 	"\vclock_check\x18M \x01(\v2\x15.cordon.v1.ClockCheckH\x00R\n" +
-	"clockCheck\x12G\n" +
-	"\x10interval_request\x18\x18 \x01(\v2\x1a.cordon.v1.IntervalRequestH\x00R\x0fintervalRequest\x12A\n" +
+	"clockCheck\x12A\n" +
 	"\x0ebudget_request\x18n \x01(\v2\x18.cordon.v1.BudgetRequestH\x00R\rbudgetRequest\x12:\n" +
 	"\tapprovals\x18\x19 \x01(\v2\x1a.cordon.v1.ChangeApprovalsH\x00R\tapprovals\x12>\n" +
 	"\rslow_orderers\x18+ \x01(\v2\x17.cordon.v1.SlowOrderersH\x00R\fslowOrderers\x12S\n" +
@@ -2640,7 +2574,7 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x03ack\x18\r \x01(\v2\x0e.cordon.v1.AckH\x00R\x03ack\x12A\n" +
 	"\x0estreamed_batch\x18< \x01(\v2\x18.cordon.v1.StreamedBatchH\x00R\rstreamedBatch\x128\n" +
 	"\bexecutor\x18\x0e \x01(\v2\x1a.cordon.v1.ExecutorMessageH\x00R\bexecutorB\x06\n" +
-	"\x04body\"\xe8\x01\n" +
+	"\x04bodyJ\x04\b\x18\x10\x19\"\xe8\x01\n" +
 	"\bKeyCheck\x12\x1e\n" +
 	"\vasked_at_ns\x18\x01 \x01(\x10R\taskedAtNs\x12\x1b\n" +
 	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\x12%\n" +
@@ -2713,10 +2647,7 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"recovering\x12:\n" +
 	"\fincarnations\x18\x02 \x03(\v2\x16.cordon.v1.IncarnationR\fincarnations\"J\n" +
 	"\x0fChangeApprovals\x127\n" +
-	"\tapprovals\x18\x01 \x03(\v2\x19.cordon.v1.ChangeApprovalR\tapprovals\"0\n" +
-	"\x0fIntervalRequest\x12\x1d\n" +
-	"\n" +
-	"step_count\x18\x01 \x01(\rR\tstepCount\"#\n" +
+	"\tapprovals\x18\x01 \x03(\v2\x19.cordon.v1.ChangeApprovalR\tapprovals\"#\n" +
 	"\rBudgetRequest\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\rR\x04step\"{\n" +
 	"\x0fRetentionStatus\x12'\n" +
@@ -2798,7 +2729,7 @@ func file_cordon_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_cordon_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_cordon_v1_message_proto_goTypes = []any{
 	(RejectionReason)(0),           // 0: cordon.v1.RejectionReason
 	(*Message)(nil),                // 1: cordon.v1.Message
@@ -2817,109 +2748,107 @@ var file_cordon_v1_message_proto_goTypes = []any{
 	(*Deliveries)(nil),             // 14: cordon.v1.Deliveries
 	(*WitnessState)(nil),           // 15: cordon.v1.WitnessState
 	(*ChangeApprovals)(nil),        // 16: cordon.v1.ChangeApprovals
-	(*IntervalRequest)(nil),        // 17: cordon.v1.IntervalRequest
-	(*BudgetRequest)(nil),          // 18: cordon.v1.BudgetRequest
-	(*RetentionStatus)(nil),        // 19: cordon.v1.RetentionStatus
-	(*VersionHold)(nil),            // 20: cordon.v1.VersionHold
-	(*BlockInterval)(nil),          // 21: cordon.v1.BlockInterval
-	(*Probe)(nil),                  // 22: cordon.v1.Probe
-	(*Ack)(nil),                    // 23: cordon.v1.Ack
-	(*Receipts)(nil),               // 24: cordon.v1.Receipts
-	(*BundleReceipts)(nil),         // 25: cordon.v1.BundleReceipts
-	(*Rejection)(nil),              // 26: cordon.v1.Rejection
-	(*FetchHeader)(nil),            // 27: cordon.v1.FetchHeader
-	(*CertificateRevocation)(nil),  // 28: cordon.v1.CertificateRevocation
-	(*Proposal)(nil),               // 29: cordon.v1.Proposal
-	(*Votes)(nil),                  // 30: cordon.v1.Votes
-	(*TermStart)(nil),              // 31: cordon.v1.TermStart
-	(*Status)(nil),                 // 32: cordon.v1.Status
-	(*BlockRequest)(nil),           // 33: cordon.v1.BlockRequest
-	(*Blocks)(nil),                 // 34: cordon.v1.Blocks
-	(*BatchRequest)(nil),           // 35: cordon.v1.BatchRequest
-	(*Batches)(nil),                // 36: cordon.v1.Batches
-	(*BatchFetch)(nil),             // 37: cordon.v1.BatchFetch
-	(*Availability)(nil),           // 38: cordon.v1.Availability
-	(*Attestations)(nil),           // 39: cordon.v1.Attestations
-	(*StableCheckpoint)(nil),       // 40: cordon.v1.StableCheckpoint
-	(*AnchorRequest)(nil),          // 41: cordon.v1.AnchorRequest
-	(*Anchor)(nil),                 // 42: cordon.v1.Anchor
-	(*HistoryRequest)(nil),         // 43: cordon.v1.HistoryRequest
-	(*HistoryPage)(nil),            // 44: cordon.v1.HistoryPage
-	(*Renewal)(nil),                // 45: cordon.v1.Renewal
-	(*FetchControl)(nil),           // 46: cordon.v1.FetchControl
-	(*Delivery)(nil),               // 47: cordon.v1.Delivery
-	(*Release)(nil),                // 48: cordon.v1.Release
-	(*StreamedBatch)(nil),          // 49: cordon.v1.StreamedBatch
-	(*ExecutorMessage)(nil),        // 50: cordon.v1.ExecutorMessage
-	(*Incarnation)(nil),            // 51: cordon.v1.Incarnation
-	(*ChangeApproval)(nil),         // 52: cordon.v1.ChangeApproval
-	(*ReleaseKeyAnnouncement)(nil), // 53: cordon.v1.ReleaseKeyAnnouncement
+	(*BudgetRequest)(nil),          // 17: cordon.v1.BudgetRequest
+	(*RetentionStatus)(nil),        // 18: cordon.v1.RetentionStatus
+	(*VersionHold)(nil),            // 19: cordon.v1.VersionHold
+	(*BlockInterval)(nil),          // 20: cordon.v1.BlockInterval
+	(*Probe)(nil),                  // 21: cordon.v1.Probe
+	(*Ack)(nil),                    // 22: cordon.v1.Ack
+	(*Receipts)(nil),               // 23: cordon.v1.Receipts
+	(*BundleReceipts)(nil),         // 24: cordon.v1.BundleReceipts
+	(*Rejection)(nil),              // 25: cordon.v1.Rejection
+	(*FetchHeader)(nil),            // 26: cordon.v1.FetchHeader
+	(*CertificateRevocation)(nil),  // 27: cordon.v1.CertificateRevocation
+	(*Proposal)(nil),               // 28: cordon.v1.Proposal
+	(*Votes)(nil),                  // 29: cordon.v1.Votes
+	(*TermStart)(nil),              // 30: cordon.v1.TermStart
+	(*Status)(nil),                 // 31: cordon.v1.Status
+	(*BlockRequest)(nil),           // 32: cordon.v1.BlockRequest
+	(*Blocks)(nil),                 // 33: cordon.v1.Blocks
+	(*BatchRequest)(nil),           // 34: cordon.v1.BatchRequest
+	(*Batches)(nil),                // 35: cordon.v1.Batches
+	(*BatchFetch)(nil),             // 36: cordon.v1.BatchFetch
+	(*Availability)(nil),           // 37: cordon.v1.Availability
+	(*Attestations)(nil),           // 38: cordon.v1.Attestations
+	(*StableCheckpoint)(nil),       // 39: cordon.v1.StableCheckpoint
+	(*AnchorRequest)(nil),          // 40: cordon.v1.AnchorRequest
+	(*Anchor)(nil),                 // 41: cordon.v1.Anchor
+	(*HistoryRequest)(nil),         // 42: cordon.v1.HistoryRequest
+	(*HistoryPage)(nil),            // 43: cordon.v1.HistoryPage
+	(*Renewal)(nil),                // 44: cordon.v1.Renewal
+	(*FetchControl)(nil),           // 45: cordon.v1.FetchControl
+	(*Delivery)(nil),               // 46: cordon.v1.Delivery
+	(*Release)(nil),                // 47: cordon.v1.Release
+	(*StreamedBatch)(nil),          // 48: cordon.v1.StreamedBatch
+	(*ExecutorMessage)(nil),        // 49: cordon.v1.ExecutorMessage
+	(*Incarnation)(nil),            // 50: cordon.v1.Incarnation
+	(*ChangeApproval)(nil),         // 51: cordon.v1.ChangeApproval
+	(*ReleaseKeyAnnouncement)(nil), // 52: cordon.v1.ReleaseKeyAnnouncement
 }
 var file_cordon_v1_message_proto_depIdxs = []int32{
-	27, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
-	24, // 1: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
-	26, // 2: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
-	25, // 3: cordon.v1.Message.bundle_receipts:type_name -> cordon.v1.BundleReceipts
+	26, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
+	23, // 1: cordon.v1.Message.receipts:type_name -> cordon.v1.Receipts
+	25, // 2: cordon.v1.Message.rejection:type_name -> cordon.v1.Rejection
+	24, // 3: cordon.v1.Message.bundle_receipts:type_name -> cordon.v1.BundleReceipts
 	2,  // 4: cordon.v1.Message.key_check:type_name -> cordon.v1.KeyCheck
 	3,  // 5: cordon.v1.Message.change_notice:type_name -> cordon.v1.ChangeNotice
-	28, // 6: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
-	29, // 7: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
-	30, // 8: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
-	31, // 9: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
-	32, // 10: cordon.v1.Message.status:type_name -> cordon.v1.Status
-	33, // 11: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
-	34, // 12: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
-	35, // 13: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
+	27, // 6: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
+	28, // 7: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
+	29, // 8: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
+	30, // 9: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
+	31, // 10: cordon.v1.Message.status:type_name -> cordon.v1.Status
+	32, // 11: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
+	33, // 12: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
+	34, // 13: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
 	4,  // 14: cordon.v1.Message.clock_check:type_name -> cordon.v1.ClockCheck
-	17, // 15: cordon.v1.Message.interval_request:type_name -> cordon.v1.IntervalRequest
-	18, // 16: cordon.v1.Message.budget_request:type_name -> cordon.v1.BudgetRequest
-	16, // 17: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
-	7,  // 18: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
-	8,  // 19: cordon.v1.Message.announcement_request:type_name -> cordon.v1.AnnouncementRequest
-	9,  // 20: cordon.v1.Message.announcements:type_name -> cordon.v1.Announcements
-	11, // 21: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
-	12, // 22: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
-	13, // 23: cordon.v1.Message.delivery_request:type_name -> cordon.v1.DeliveryRequest
-	14, // 24: cordon.v1.Message.deliveries:type_name -> cordon.v1.Deliveries
-	36, // 25: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
-	37, // 26: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
-	38, // 27: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
-	6,  // 28: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
-	21, // 29: cordon.v1.Message.block_interval:type_name -> cordon.v1.BlockInterval
-	19, // 30: cordon.v1.Message.retention_status:type_name -> cordon.v1.RetentionStatus
-	20, // 31: cordon.v1.Message.version_hold:type_name -> cordon.v1.VersionHold
-	5,  // 32: cordon.v1.Message.partner_check:type_name -> cordon.v1.PartnerCheck
-	39, // 33: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
-	40, // 34: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	41, // 35: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
-	42, // 36: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
-	43, // 37: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
-	44, // 38: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
-	45, // 39: cordon.v1.Message.renewal:type_name -> cordon.v1.Renewal
-	46, // 40: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
-	47, // 41: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
-	48, // 42: cordon.v1.Message.release:type_name -> cordon.v1.Release
-	22, // 43: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
-	23, // 44: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
-	49, // 45: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
-	50, // 46: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
-	10, // 47: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
-	51, // 48: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
-	40, // 49: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	15, // 50: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
-	47, // 51: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
-	51, // 52: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
-	52, // 53: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
-	40, // 54: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	53, // 55: cordon.v1.Probe.release_key:type_name -> cordon.v1.ReleaseKeyAnnouncement
-	40, // 56: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	24, // 57: cordon.v1.BundleReceipts.answers:type_name -> cordon.v1.Receipts
-	0,  // 58: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	17, // 15: cordon.v1.Message.budget_request:type_name -> cordon.v1.BudgetRequest
+	16, // 16: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
+	7,  // 17: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
+	8,  // 18: cordon.v1.Message.announcement_request:type_name -> cordon.v1.AnnouncementRequest
+	9,  // 19: cordon.v1.Message.announcements:type_name -> cordon.v1.Announcements
+	11, // 20: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
+	12, // 21: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
+	13, // 22: cordon.v1.Message.delivery_request:type_name -> cordon.v1.DeliveryRequest
+	14, // 23: cordon.v1.Message.deliveries:type_name -> cordon.v1.Deliveries
+	35, // 24: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
+	36, // 25: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
+	37, // 26: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
+	6,  // 27: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
+	20, // 28: cordon.v1.Message.block_interval:type_name -> cordon.v1.BlockInterval
+	18, // 29: cordon.v1.Message.retention_status:type_name -> cordon.v1.RetentionStatus
+	19, // 30: cordon.v1.Message.version_hold:type_name -> cordon.v1.VersionHold
+	5,  // 31: cordon.v1.Message.partner_check:type_name -> cordon.v1.PartnerCheck
+	38, // 32: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
+	39, // 33: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	40, // 34: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
+	41, // 35: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
+	42, // 36: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
+	43, // 37: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
+	44, // 38: cordon.v1.Message.renewal:type_name -> cordon.v1.Renewal
+	45, // 39: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
+	46, // 40: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
+	47, // 41: cordon.v1.Message.release:type_name -> cordon.v1.Release
+	21, // 42: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
+	22, // 43: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
+	48, // 44: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
+	49, // 45: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
+	10, // 46: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
+	50, // 47: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
+	39, // 48: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	15, // 49: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
+	46, // 50: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
+	50, // 51: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
+	51, // 52: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
+	39, // 53: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	52, // 54: cordon.v1.Probe.release_key:type_name -> cordon.v1.ReleaseKeyAnnouncement
+	39, // 55: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	23, // 56: cordon.v1.BundleReceipts.answers:type_name -> cordon.v1.Receipts
+	0,  // 57: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_message_proto_init() }
@@ -2951,7 +2880,6 @@ func file_cordon_v1_message_proto_init() {
 		(*Message_Blocks)(nil),
 		(*Message_BatchRequest)(nil),
 		(*Message_ClockCheck)(nil),
-		(*Message_IntervalRequest)(nil),
 		(*Message_BudgetRequest)(nil),
 		(*Message_Approvals)(nil),
 		(*Message_SlowOrderers)(nil),
@@ -2990,7 +2918,7 @@ func file_cordon_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_message_proto_rawDesc), len(file_cordon_v1_message_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

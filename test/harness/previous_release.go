@@ -19,14 +19,13 @@ type Release struct {
 	Format ledger.Format
 }
 
-// The releases from which a company can upgrade under load.
+// A company can upgrade from Version040 under load, and from earlier releases with its nodes stopped.
 var (
-	Version020 = Release{"v0.2.0", "315a6fc2ad826471a890de5ae970d6cca5d8085f", ledger.Format2}
 	Version030 = Release{"v0.3.0", "1c64d1d2a31dfd73575172b261103b586018eab3", ledger.Format3}
 	Version040 = Release{"v0.4.0", "35dbc484fc0ced06f2f5c39d598add163f82ee54", ledger.Format4}
 )
 
-var releaseDirectory = flag.String("releases", "", "absolute path of a directory with programs such as cordon-v0.3.0, for a checkout without its history")
+var releaseDirectory = flag.String("releases", "", "absolute path of a directory with programs such as cordon-v0.4.0, for a checkout without its history")
 
 // BuildRelease builds the cordon command of release from the repository's history, once per
 // process, and returns its path. Under -short it skips the test.

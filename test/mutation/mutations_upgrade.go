@@ -4,11 +4,11 @@ func init() {
 	const format1 = "internal/storage/kv/pebblekv/format1.go"
 	mutations = append(mutations, []mutation{
 		{"Format: no format is skipped", "internal/ledger/change.go", "c.GetFormat() == parent.GetFormat()+1", "c.GetFormat() > parent.GetFormat()"},
-		disable("Format: no link to an own node of v0.2.0", "internal/transport/wire_version.go", "version < format.GetWireVersion()"),
+		disable("Format: no link to an own node of v0.4.0", "internal/transport/wire_version.go", "version < format.GetWireVersion()"),
 		{"Format: a rotation keeps it", "internal/ledger/change.go", "max(change.FormatVersion, parent.FormatVersion)", "change.FormatVersion"},
 		disable("Format: the block of the change is empty", "internal/ledger/change.go", "header.CountBytes()+header.CountTransactions() > 0"),
 		{"Format: earlier headers have no extension", "internal/ledger/header_fields.go", "rules.HasHeaderExtension", "true"},
-		{"Format: no offer in wire version 2", "internal/orderer/approval_offer.go", "o.log.env.GetWireVersion(peer)", "wire.CurrentVersion"},
+		{"Format: no offer in wire version 4", "internal/orderer/approval_offer.go", "o.log.env.GetWireVersion(peer)", "wire.CurrentVersion"},
 		disable("Format: an old client is not executed", "internal/submission/opened.go", "o.clientFormat < header.GetRules().MinClientFormat"),
 		disable("Format: only a format change names format 4", "internal/ledger/change.go", "change.GetFormat() > Format3"),
 		disable("Format: a new member has approved it", "internal/deploy/company/addition.go", "!plan.isApproved()"),

@@ -16,7 +16,7 @@ var upgradeRate = flag.Float64("upgrade-rate", 2000, "transactions per second in
 // BenchmarkRollingUpgrade upgrades three companies in turn. It reports the longest time between two
 // receipts of one collection, and the latency of the slowest transaction. Run it with -benchtime 1x.
 func BenchmarkRollingUpgrade(b *testing.B) {
-	u := startPreviousRelease(b, harness.Version030, *upgradeRate)
+	u := startPreviousRelease(b, harness.Version040, *upgradeRate)
 	b.ResetTimer()
 	for _, company := range u.Spec.Companies {
 		u.installProgram(u.newProgram, local.StopNodes, company)

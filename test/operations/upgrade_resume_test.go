@@ -11,8 +11,15 @@ import (
 )
 
 // A "dev up" that is killed between a node's stop and its start leaves that node stopped.
+// The nodes of v0.3.0 cannot connect to current ones, so they stop together.
 func TestDevUpUpgradesDeploymentWithStoppedNode(t *testing.T) {
-	oldProgram, parentDirectory := harness.BuildRelease(t, harness.Version020), harness.ReserveMachine(t)
+	for _, release := range []harness.Release{harness.Version030, harness.Version040} {
+		t.Run(release.Version, func(t *testing.T) { upgradeDeploymentWithStoppedNode(t, release) })
+	}
+}
+
+func upgradeDeploymentWithStoppedNode(t *testing.T, release harness.Release) {
+	oldProgram, parentDirectory := harness.BuildRelease(t, release), harness.ReserveMachine(t)
 	directory, configPath := filepath.Join(parentDirectory, "d"), filepath.Join(parentDirectory, "consortium.yaml")
 	require.NoError(t, os.WriteFile(configPath, []byte("companies: [maker]\nfilter_faults: 0\n"), 0o600))
 	runOldProgram := func(arguments ...string) {

@@ -6,21 +6,15 @@ import (
 	"testing"
 
 	"pinegate.example/cordon/internal/deploy/local"
-	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/test/harness"
 )
 
-func TestOperationsRollingUpgradeFromV020(t *testing.T) { runRollingUpgrade(t, harness.Version020) }
-
-func TestOperationsRollingUpgradeFromV030(t *testing.T) { runRollingUpgrade(t, harness.Version030) }
-
-func runRollingUpgrade(t *testing.T, release harness.Release) {
-	u := startPreviousRelease(t, release, harness.GetDefaultRate()/2)
+func TestOperationsRollingUpgradeFromV040(t *testing.T) {
+	u := startPreviousRelease(t, harness.Version040, harness.GetDefaultRate()/2)
 	checkOldData := u.writeOldData()
 	restoreOldBackups := u.backUpNodes(u.FindNode("maker-s0-orderer2"), u.FindNode("maker-s0-executor1"))
 	stopPrivateClient, stopSharedClient := u.startOldClient("maker", "maker"), u.startOldClient("maker", fullCollection)
-	admitsOldClients := release.Format >= ledger.CurrentFormat.GetRules().MinClientFormat
 
 	t.Log("maker installs the new program beside partners of the old one")
 	u.installProgram(u.newProgram, local.StopNodes, "maker")
@@ -42,23 +36,17 @@ func runRollingUpgrade(t *testing.T, release harness.Release) {
 	u.expectError("not restarted with the new program", u.newProgram, "collection upgrade --dir %s", u.GetCompanyDirectory("carrier"))
 
 	t.Log("maker and supplier approve the format, and the collection with carrier stays in the old one")
-	if !admitsOldClients {
-		stopPrivateClient()
-	}
 	u.approveFormatWithKills("maker")
 	u.approveFormatWithKills("supplier")
 	u.waitForFormats(map[string][]string{fullCollection: {"carrier"}}, "maker", "supplier")
-	u.checkOldClient(admitsOldClients, "maker")
+	u.checkOldClient("maker")
 	checkOldData()
 
 	t.Log("carrier upgrades late")
 	u.installProgram(u.newProgram, local.StopNodes, "carrier")
-	if !admitsOldClients {
-		stopSharedClient()
-	}
 	u.approveFormatWithKills("carrier")
 	u.waitForFormats(nil, u.Spec.Companies...)
-	u.checkOldClient(admitsOldClients, fullCollection)
+	u.checkOldClient(fullCollection)
 
 	t.Log("nodes return with empty disks, and with backups of the old program")
 	u.replaceDisks(map[string]string{"supplier-s0-orderer2": u.newProgram, "supplier-s1-executor2": u.newProgram})
@@ -85,13 +73,9 @@ func (u *upgrade) approveFormatWithKills(company string) {
 	u.load.WaitForReceipts()
 }
 
-// checkOldClient takes a collection in the current format. An admitted client must print the same answers as the current one.
-func (u *upgrade) checkOldClient(isAdmitted bool, collection string) {
+// checkOldClient takes a collection in the current format. The old client must print the same answers as the current one.
+func (u *upgrade) checkOldClient(collection string) {
 	u.t.Helper()
-	if !isAdmitted {
-		u.checkOldClientIsRefused(collection)
-		return
-	}
 	flags, receiptPath := u.getClientFlags("maker"), u.getPath(collection+"-receipt.json")
 	u.runProgram(u.oldProgram, "put %s admitted 1 --receipt %s %s", collection, receiptPath, flags)
 	u.runProgram(u.oldProgram, "receipt verify %s --keys %s", receiptPath, u.getPath("receipt-keys.json"))
@@ -100,18 +84,6 @@ func (u *upgrade) checkOldClient(isAdmitted bool, collection string) {
 		if output := u.runProgram(u.oldProgram, "%s --json %s", command, flags); output != expected {
 			u.t.Errorf("cordon %s of %s printed %q, expected %q", command, u.release.Version, output, expected)
 		}
-	}
-}
-
-// checkOldClientIsRefused requires an unknown outcome with the number of client_too_old, and that nothing was written.
-func (u *upgrade) checkOldClientIsRefused(collection string) {
-	u.t.Helper()
-	flags := u.getClientFlags("maker")
-	for _, command := range []string{"put %s too-old 1 %s", "put %s old/price 12 --idempotency-key price-1 %s", "get %s old/price %s", "scan %s old/ %s"} {
-		u.expectError("(426)", u.oldProgram, command, collection, flags)
-	}
-	if output := u.runProgram(u.newProgram, "scan %s too-old %s", collection, flags); output != "" {
-		u.t.Errorf("the old client has written %q", output)
 	}
 }
 

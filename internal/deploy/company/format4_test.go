@@ -65,7 +65,7 @@ func TestStatusListsUpdateAfterChangeOfDirectoryWithoutIssuedDigest(t *testing.T
 // Version 0.3.0 refuses an unknown field of a configuration.
 func TestOnlyBundleOfFormat4HasRequiredFormat(t *testing.T) {
 	t.Parallel()
-	for expected, c := range map[uint32]ceremony{0: startFormat2Ceremony(t), 4: startBundledCeremony(t)} {
+	for expected, c := range map[uint32]ceremony{0: startFormat2Ceremony(t), ledger.CurrentFormat.Encode(): startBundledCeremony(t)} {
 		if actual := c.readConfig(firstExecutor).RequiredFormat; actual != expected {
 			t.Errorf("the configuration has required_format %d, expected %d", actual, expected)
 		}

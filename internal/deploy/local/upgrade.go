@@ -15,6 +15,7 @@ import (
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/node/host"
 	"pinegate.example/cordon/internal/storage/durable"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // approvalDirectoryName holds the states and updates of ApproveFormat, and exists until that is complete.
@@ -53,12 +54,20 @@ func (d *Deployment) ApproveFormat(ctx context.Context, options StartOptions) ([
 // restartOutdatedNodes replaces the processes of an earlier program, one node of each cluster at a time. It first starts
 // the stopped nodes, which an interrupted call leaves, since a restart would otherwise be a cluster's second fault.
 func (d *Deployment) restartOutdatedNodes(ctx context.Context, options StartOptions) error {
-	hasRunningNode := false
+	hasRunningNode, hasUnsupportedNode := false, false
 	otherNodes := slices.DeleteFunc(slices.Clone(d.Nodes), func(node Node) (isOutdated bool) {
 		status, err := host.FetchStatus(ctx, node.GetAdminSocketPath())
 		hasRunningNode = hasRunningNode || err == nil
+		hasUnsupportedNode = hasUnsupportedNode || err == nil && wire.ProtocolVersion(status.NewestFormat) < wire.OldestVersion
 		return err == nil && status.NewestFormat < ledger.CurrentFormat
 	})
+	if hasUnsupportedNode {
+		// A program before v0.4.0 does not connect to this one.
+		if err := StopNodes(d.Nodes...); err != nil {
+			return err
+		}
+		return StartNodes(ctx, options, d.Nodes...)
+	}
 	if hasRunningNode {
 		if err := StartNodes(ctx, options, otherNodes...); err != nil {
 			return err

@@ -87,7 +87,7 @@ func (s scope) buildPartRequest(query *wire.PartRequest, sources []ledger.NodeID
 		return part != nil && part.Part == query.Part && part.Height == query.Height && part.TablePage == query.TablePage
 	}
 	return fetch.Request{
-		Collection: s.collection.ID, Priority: fetch.PriorityCatchUp, MaxBytes: ledger.MaxMessageBytes, IsPreviousResponse: isAnswer,
+		Collection: s.collection.ID, Priority: fetch.PriorityCatchUp, MaxBytes: ledger.MaxMessageBytes,
 		ListSources: func() []ledger.NodeID { return sources },
 		BuildQuery: func(ledger.NodeID) *wire.Message {
 			return wrapMessage(&wire.ExecutorMessage{Body: &wire.ExecutorMessage_PartRequest{PartRequest: query}})

@@ -123,10 +123,6 @@ func (t *recordTransfer) requestPage() {
 			return wrapMessage(&wire.ExecutorMessage{Body: &wire.ExecutorMessage_RecordRequest{RecordRequest: t.buildRequest(peer)}})
 		},
 		HandleResponse: t.handlePage, HandleFailure: t.handleFailure,
-		IsPreviousResponse: func(message *wire.Message) bool {
-			request := message.GetExecutor().GetRecordPage().GetRequest()
-			return request.GetHeight() == t.requestHeight && request.LowestHeight == t.span.baseHeight+1
-		},
 	})
 	t.balanceWaits()
 }

@@ -70,7 +70,7 @@ func newServer(env node.Env) *server {
 }
 
 func (s *server) addRequest(reader *peerReader, message *wire.Message) {
-	job, priority, isPreviousVersion := answerJob{reader: reader}, fetch.PriorityCatchUp, message.Fetch == nil
+	job, priority := answerJob{reader: reader}, fetch.PriorityCatchUp
 	if r := message.GetExecutor().GetRecordRequest(); r != nil {
 		request, storeCost := &wire.RecordRequest{Height: r.Height, Offset: r.Offset, LowestHeight: r.LowestHeight}, reader.measureStoreCost()
 		job.buildAnswer = func() (*wire.ExecutorMessage, int, error) { return reader.loadRecordPage(request, storeCost) }
@@ -88,11 +88,7 @@ func (s *server) addRequest(reader *peerReader, message *wire.Message) {
 	}
 	reader.fetcher.ServeQuery(reader.peer, message, priority, func(respond fetch.Responder) {
 		job.sendAnswer = func(answer *wire.ExecutorMessage) {
-			if answer == nil && isPreviousVersion {
-				respond(nil, 0)
-			} else {
-				respond(wrapMessage(cmp.Or(answer, &wire.ExecutorMessage{})), 0)
-			}
+			respond(wrapMessage(cmp.Or(answer, &wire.ExecutorMessage{})), 0)
 		}
 		s.jobs = append(s.jobs, job)
 		s.answerNext()

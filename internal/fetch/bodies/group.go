@@ -74,12 +74,10 @@ func (b *body) selectReference() reference {
 	return selected
 }
 
-// buildQuery gives a peer of version 0.2.0 a query whose response arrives like any offer, through Table.AddBatches.
 func (g *group) buildQuery(source ledger.NodeID) *wire.Message {
 	config, query := g.table.config, &wire.BatchFetch{}
-	isPreviousVersion := config.Fetcher.IsPreviousVersion(source)
 	// The source may be the offerer of another demand. It serves the blocks of a private collection only to its own cluster.
-	servesBlocks := source.Cluster() == config.Self.Cluster() || !isPreviousVersion && len(config.Collection.Committee) > 1
+	servesBlocks := source.Cluster() == config.Self.Cluster() || len(config.Collection.Committee) > 1
 	for _, b := range g.members {
 		if b.group != g {
 			continue
@@ -98,7 +96,7 @@ func (g *group) buildQuery(source ledger.NodeID) *wire.Message {
 			index, query.Blocks = len(query.Blocks), append(query.Blocks, &wire.BlockDigests{Height: request.Height})
 		}
 		block := query.Blocks[index]
-		if block.Digests = append(block.Digests, b.digest[:]...); request.IsWholeBlock && !isPreviousVersion {
+		if block.Digests = append(block.Digests, b.digest[:]...); request.IsWholeBlock {
 			block.BatchIndexes = append(block.BatchIndexes, uint32(r.index))
 		}
 	}

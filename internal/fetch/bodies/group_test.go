@@ -5,14 +5,8 @@ import (
 
 	"pinegate.example/cordon/internal/fetch"
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/sim/simnet"
-	"pinegate.example/cordon/internal/wire"
 )
-
-type version3Env struct{ node.Env }
-
-func (version3Env) GetWireVersion(ledger.NodeID) wire.ProtocolVersion { return wire.Version3 }
 
 // The offerer would report a query that names the block as misbehavior.
 func TestPrivateBlockIsNotNamedToOffererInAnotherCluster(t *testing.T) {
@@ -22,7 +16,7 @@ func TestPrivateBlockIsNotNamedToOffererInAnotherCluster(t *testing.T) {
 	simnet.New(1, parameters).AddHost(self, script.Build)
 	table := NewTable(Config{
 		Self: self, Parameters: parameters, Collection: &ledger.Collection{Committee: []ledger.ClusterID{cluster}},
-		Fetcher: fetch.New(version3Env{script.Env}, fetch.Config{Self: self}), CacheUsage: &CacheUsage{},
+		Fetcher: fetch.New(script.Env, fetch.Config{Self: self}), CacheUsage: &CacheUsage{},
 	})
 	digests := []ledger.Hash{{1}}
 	table.OpenDemand(Request{Digests: digests, Sources: []ledger.NodeID{offerer}})

@@ -27,7 +27,7 @@ func (d *Deliverer) probeLaggingFollower(follower ledger.NodeID, ack *wire.Ack) 
 
 // handleDeliveryRequest serves the delivered blocks that this cluster has ordered, as its streams do.
 func (d *Deliverer) handleDeliveryRequest(follower ledger.NodeID, message *wire.Message) error {
-	if follower.Cluster() == d.Self.Cluster() || message.Fetch == nil {
+	if follower.Cluster() == d.Self.Cluster() {
 		return errors.New("delivery request is from this cluster, or has no request ID")
 	}
 	request := message.GetDeliveryRequest()

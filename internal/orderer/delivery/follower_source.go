@@ -40,8 +40,8 @@ type sourceState struct {
 	awaitedHeight uint64
 	lagTimer      node.Timer
 	transfer      *fetch.Transfer
-	// failureCount and rotationCount cover the time since the last accepted block, which had lastBlockBytes.
-	failureCount, rotationCount, lastBlockBytes int
+	// failureCount covers the time since the last accepted block, which had lastBlockBytes.
+	failureCount, lastBlockBytes int
 }
 
 func (f *follower) resetSourceState() {
@@ -95,7 +95,7 @@ func (f *follower) noteStatedHeight(source ledger.NodeID, height uint64) {
 
 func (f *follower) noteAcceptedBlock(block *followedBlock) {
 	height := block.header.Height
-	f.failureCount, f.rotationCount, f.lastBlockBytes = 0, 0, block.byteCount
+	f.failureCount, f.lastBlockBytes = 0, block.byteCount
 	if height >= f.awaitedHeight {
 		f.lagTimer.Stop()
 		f.transfer.Cancel()
@@ -149,15 +149,12 @@ func (f *follower) fetchLateBlocks() {
 	if f.isAwaitingBodies() {
 		return
 	}
-	f.rotatePreviousVersionSource()
 	height := f.getLastAttested().Height
 	f.transfer = f.Fetcher.StartTransfer(fetch.Request{
 		Collection: f.Collection.ID, Priority: fetch.SelectPriority(height, f.awaitedHeight), MayBePushed: true,
 		MaxBytes: ledger.MaxMessageBytes, ExpectedBytes: min(int(f.awaitedHeight-height)*f.lastBlockBytes, maxFetchedBytes),
 		ListSources: func() []ledger.NodeID {
-			return slices.DeleteFunc(slices.Clone(f.sources), func(source ledger.NodeID) bool {
-				return source == f.streamSource || f.Fetcher.IsPreviousVersion(source)
-			})
+			return slices.DeleteFunc(slices.Clone(f.sources), func(source ledger.NodeID) bool { return source == f.streamSource })
 		},
 		BuildQuery: func(ledger.NodeID) *wire.Message {
 			request := &wire.DeliveryRequest{FirstHeight: f.getLastAttested().Height + 1, LastHeight: f.awaitedHeight}
@@ -165,18 +162,6 @@ func (f *follower) fetchLateBlocks() {
 		},
 		HandleResponse: f.handleFetchedBlocks, HandleFailure: f.handleFetchFailure,
 	})
-}
-
-// rotatePreviousVersionSource moves the stream to the next voter if any runs version 0.2.0, which answers no DeliveryRequest.
-func (f *follower) rotatePreviousVersionSource() {
-	const maxRotationPeriod = 16 * time.Second
-	isPreviousVersion := func(source ledger.NodeID) bool {
-		return f.Fetcher.IsConnected(source) && f.Fetcher.IsPreviousVersion(source)
-	}
-	if slices.ContainsFunc(f.sources, isPreviousVersion) && f.hasKeptSourceFor(timing.ComputeBackoff(minSourcePeriod, maxRotationPeriod, f.rotationCount)) {
-		f.rotationCount++
-		f.setStreamSource(f.findNextSource())
-	}
 }
 
 func (f *follower) handleFetchedBlocks(source ledger.NodeID, response *wire.Message) error {

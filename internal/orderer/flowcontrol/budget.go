@@ -38,14 +38,12 @@ type Budget struct {
 
 	shares    []*Share
 	companies []*company
-	// isOldPeer is true for the orderers whose last connection had a wire version without the budget's messages.
-	isOldPeer map[ledger.NodeID]bool
 }
 
 // NewBudget returns a budget without an interval. handleLateness receives each sample that StartSample causes.
 func NewBudget(env node.Env, parameters ledger.Parameters, self ledger.NodeID, handleLateness func(time.Duration)) *Budget {
 	b := &Budget{
-		env: env, parameters: parameters, self: self, isOldPeer: map[ledger.NodeID]bool{},
+		env: env, parameters: parameters, self: self,
 		controller:   controller{firewallLatencies: timing.NewMedianWindow(firewallSampleCount)},
 		measurements: requestTable{parameters: parameters},
 	}
@@ -139,7 +137,6 @@ func (b *Budget) updateRequest(c *company, requested step, now time.Time) {
 
 // HandleLinkUp repeats what peer may have lost with its previous connection or with a restart.
 func (b *Budget) HandleLinkUp(peer ledger.NodeID) {
-	b.isOldPeer[peer] = b.env.GetWireVersion(peer) < wire.Version3
 	now := b.env.Now()
 	if c := b.getOrAddCompany(peer.Cluster().Company); c.sent.isUnexpired(now) {
 		b.sendRequest(c, peer)
@@ -162,7 +159,7 @@ func (b *Budget) sendInterval(c *company, interval *wire.BlockInterval, recipien
 	b.sendMessage(&wire.Message{Collection: uint64(c.collection), Body: &wire.Message_BlockInterval{BlockInterval: interval}}, recipients)
 }
 
-// sendMessage omits this orderer, and the recipients that would take message for misbehavior.
+// sendMessage omits this orderer.
 func (b *Budget) sendMessage(message *wire.Message, recipients []ledger.NodeID) {
-	b.env.Send(message, slices.DeleteFunc(slices.Clone(recipients), func(id ledger.NodeID) bool { return id == b.self || b.isOldPeer[id] })...)
+	b.env.Send(message, slices.DeleteFunc(slices.Clone(recipients), func(id ledger.NodeID) bool { return id == b.self })...)
 }

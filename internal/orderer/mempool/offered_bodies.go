@@ -51,8 +51,6 @@ func (m *Mempool) fetchOfferedBodies(offerer ledger.NodeID, missingDigests []byt
 	digestsPerDemand := len(added)
 	if request.IsShared {
 		request.Sources = append(m.Fetcher.ListSharingPeers(), offerer)
-	}
-	if request.IsShared && !m.Fetcher.IsPreviousVersion(offerer) {
 		digestsPerDemand = (len(added) + maxDemandsPerOffer - 1) / maxDemandsPerOffer
 	}
 	// Neither a silent offerer nor a silent peer with a claim may have the leader blamed for a batch.

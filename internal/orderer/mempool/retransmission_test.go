@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/fetch/fetchtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer/mempool"
 	"pinegate.example/cordon/internal/require"
@@ -86,7 +87,7 @@ func TestThrottledRequestsForOfferedBodiesAreAllAnswered(t *testing.T) {
 	}
 	for _, batch := range batches {
 		request := &wire.Message_BatchFetch{BatchFetch: &wire.BatchFetch{OfferedDigests: batch.Digest[:]}}
-		require.NoError(t, v.HandleMessage(requester, &wire.Message{Body: request}))
+		require.NoError(t, v.HandleMessage(requester, fetchtest.MarkQuery(&wire.Message{Body: request})))
 	}
 	if v.network.RunFor(100 * time.Millisecond); bodyCount != batchCount {
 		t.Errorf("%d bodies were sent, expected %d", bodyCount, batchCount)

@@ -47,7 +47,7 @@ func (r *Receiver) sendAnswers(source *release, isUnverified bool, takeClients f
 	}
 	tree := merkle.NewTree(leaves)
 	for _, client := range slices.Sorted(maps.Keys(answersByClient)) {
-		for _, message := range ledger.BuildReceiptMessages(r.collection, tree, answersByClient[client], r.env.GetWireVersion(client)) {
+		for _, message := range ledger.BuildReceiptMessages(r.collection, tree, answersByClient[client]) {
 			r.env.Send(message, client)
 		}
 	}

@@ -59,7 +59,7 @@ func (f *AnchorFetcher) Start() {
 			search.transfers = append(search.transfers, f.Fetcher.StartTransfer(fetch.Request{
 				Collection: collection.ID, Priority: fetch.PriorityHistory, MaxBytes: ledger.MaxMessageBytes,
 				ListSources: func() []ledger.NodeID { return f.ClusterPeers[index : index+1] },
-				BuildQuery:  buildAnchorQuery, IsPreviousResponse: isAnchorResponse,
+				BuildQuery:  buildAnchorQuery,
 				HandleResponse: func(source ledger.NodeID, response *wire.Message) error {
 					f.handleAnchor(search, source, response.GetAnchor())
 					return nil

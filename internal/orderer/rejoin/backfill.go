@@ -68,7 +68,6 @@ func (b *Backfill) RequestPage() {
 		HandleResponse: func(source ledger.NodeID, response *wire.Message) error {
 			return b.handlePage(source, response.GetHistoryPage())
 		},
-		IsPreviousResponse: func(message *wire.Message) bool { return message.GetHistoryPage().GetLastHeight() == lastHeight },
 	})
 }
 

@@ -13,14 +13,12 @@ func buildAnchorQuery(ledger.NodeID) *wire.Message {
 	return &wire.Message{Body: &wire.Message_AnchorRequest{AnchorRequest: &wire.AnchorRequest{}}}
 }
 
-func isAnchorResponse(message *wire.Message) bool { return message.GetAnchor() != nil }
-
 // RequestAnchor asks the cluster's other orderers in turn for an anchor of collection, until acceptAnchor returns true for a verified one.
 func RequestAnchor(config Config, collection *ledger.Collection, acceptAnchor func(*Anchor) bool) *fetch.Transfer {
 	return config.Fetcher.StartTransfer(fetch.Request{
 		Collection: collection.ID, Priority: fetch.PriorityHistory, MaxBytes: ledger.MaxMessageBytes,
 		ListSources: func() []ledger.NodeID { return config.ClusterPeers },
-		BuildQuery:  buildAnchorQuery, IsPreviousResponse: isAnchorResponse,
+		BuildQuery:  buildAnchorQuery,
 		HandleResponse: func(_ ledger.NodeID, response *wire.Message) error {
 			if response.GetAnchor().GetBlock() == nil {
 				return fetch.ErrUnavailable

@@ -41,7 +41,7 @@ func (r *Renewer) ConfirmChain(firstHeight uint64, hashes []ledger.Hash, confirm
 	for _, peer := range r.ClusterPeers {
 		c.transfers = append(c.transfers, r.Fetcher.StartTransfer(fetch.Request{
 			Collection: r.Collection, Priority: fetch.PriorityCatchUp, MaxBytes: fetch.ChunkBytes, ExpectedBytes: len(ledger.Hash{}),
-			ListSources: func() []ledger.NodeID { return slices.DeleteFunc([]ledger.NodeID{peer}, r.Fetcher.IsPreviousVersion) },
+			ListSources: func() []ledger.NodeID { return []ledger.NodeID{peer} },
 			BuildQuery: func(ledger.NodeID) *wire.Message {
 				return &wire.Message{Body: &wire.Message_Renewal{Renewal: &wire.Renewal{LastHeight: c.getLastHeight()}}}
 			},

@@ -155,7 +155,7 @@ func (r *Renewer) collectAttestations(query *wire.Renewal, isRetried func() bool
 	var transfer *fetch.Transfer
 	request := fetch.Request{
 		Collection: r.Collection, Priority: fetch.PriorityCatchUp, MaxBytes: fetch.ChunkBytes,
-		ListSources: func() []ledger.NodeID { return slices.DeleteFunc(slices.Clone(sources), r.Fetcher.IsPreviousVersion) },
+		ListSources: func() []ledger.NodeID { return sources },
 		BuildQuery:  func(ledger.NodeID) *wire.Message { return &wire.Message{Body: &wire.Message_Renewal{Renewal: query}} },
 		HandleFailure: func() {
 			if !isRetried() {
@@ -200,7 +200,7 @@ func (r *Renewer) verifyResponse(source ledger.NodeID, messages [][]byte, respon
 
 // HandleQuery answers a peer's Renewal.
 func (r *Renewer) HandleQuery(from ledger.NodeID, message *wire.Message) error {
-	if from.Cluster() != r.Self.Cluster() || message.Fetch == nil || len(message.GetRenewal().GetHeights()) > maxQueryHeights {
+	if from.Cluster() != r.Self.Cluster() || len(message.GetRenewal().GetHeights()) > maxQueryHeights {
 		return errors.New("renewal query is from another cluster, has no request ID, or has too many heights")
 	}
 	r.Fetcher.ServeQuery(from, message, fetch.PriorityCatchUp, func(respond fetch.Responder) {

@@ -208,6 +208,10 @@ func installFalseRequests(n *Node) {
 			&wire.ExecutorMessage{Body: &wire.ExecutorMessage_RecordRequest{RecordRequest: &wire.RecordRequest{
 				Height: drawNumber(), Offset: drawNumber(), LowestHeight: drawNumber(),
 			}}})
-		n.Inject(&wire.Message{Collection: uint64(collection.ID), Body: &wire.Message_Executor{Executor: request}}, n.listPeers(collection)...)
+		message := &wire.Message{Collection: uint64(collection.ID), Body: &wire.Message_Executor{Executor: request}}
+		if request.GetSliceRequest() == nil {
+			message.Fetch = &wire.FetchHeader{Part: wire.FetchPart_FETCH_PART_QUERY, RequestId: slice.Height ^ slice.Position, ChunkCount: 1}
+		}
+		n.Inject(message, n.listPeers(collection)...)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/fetch/fetchtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
@@ -71,7 +72,7 @@ func TestAddedMemberGetsNoEarlierBatch(t *testing.T) {
 	}
 	for _, request := range requests {
 		request.Collection = uint64(collection.ID)
-		sender.Host.GetEnv().Send(request, s.Parameters.ListOrderers(firstCluster)...)
+		sender.Host.GetEnv().Send(fetchtest.MarkQuery(request), s.Parameters.ListOrderers(firstCluster)...)
 		s.runFor(50 * time.Millisecond)
 	}
 	s.requireTrue(*laterCount > 0, "c got no batch from after its join block, so the requests prove nothing")

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/fetch/fetchtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer"
 	"pinegate.example/cordon/internal/require"
@@ -134,7 +135,7 @@ func TestOrdererWithGapVotesInDependentCollectionAndIgnoresOldRequests(t *testin
 				{Body: &wire.Message_AnchorRequest{AnchorRequest: &wire.AnchorRequest{}}},
 			} {
 				if request.GetBlockRequest() == nil || cluster == shared.Committee[0] {
-					inject(cluster.Orderer(0), request)
+					inject(cluster.Orderer(0), fetchtest.MarkQuery(request))
 				}
 			}
 			emptied.Host.GetMachine().HandleLinkUp(follower)

@@ -10,6 +10,7 @@ import (
 
 	"pinegate.example/cordon/internal/bench/workload"
 	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/fetch/fetchtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer/mempool"
 	"pinegate.example/cordon/internal/require"
@@ -394,7 +395,7 @@ func TestVoterCanNeitherFetchNorReplaceRemoteBatch(t *testing.T) {
 			for _, body := range message.GetBatches().GetBatches() {
 				digest := ledger.ComputeBatchDigest(body)
 				request := &wire.Message_BatchFetch{BatchFetch: &wire.BatchFetch{OfferedDigests: digest[:]}}
-				z.Inject(&wire.Message{Collection: message.Collection, Body: request}, s.Parameters.ListOrderers(cluster)...)
+				z.Inject(fetchtest.MarkQuery(&wire.Message{Collection: message.Collection, Body: request}), s.Parameters.ListOrderers(cluster)...)
 			}
 			return false
 		}

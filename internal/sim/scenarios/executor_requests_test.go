@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/executor/plan"
+	"pinegate.example/cordon/internal/fetch/fetchtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/storage/kv"
@@ -27,7 +28,7 @@ func TestNoRequestOfAPeerStopsAnExecutor(t *testing.T) {
 			f.makeFaulty(sibling.ID)
 			f.runFor(5 * time.Second)
 			send := func(sender *sim.Node, body *wire.ExecutorMessage) {
-				sender.Host.GetEnv().Send(&wire.Message{Collection: uint64(f.collection.ID), Body: &wire.Message_Executor{Executor: body}}, target)
+				sender.Host.GetEnv().Send(fetchtest.MarkQuery(&wire.Message{Collection: uint64(f.collection.ID), Body: &wire.Message_Executor{Executor: body}}), target)
 				f.runFor(5 * time.Millisecond)
 			}
 			var list plan.LoadList

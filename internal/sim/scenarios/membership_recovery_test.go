@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/fetch/fetchtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer"
 	"pinegate.example/cordon/internal/require"
@@ -84,7 +85,8 @@ func TestRecoveringOrdererSendsARemovedMemberNoBatch(t *testing.T) {
 	peer.Host.GetEnv().Send(&wire.Message{Collection: uint64(collection.ID), Body: &wire.Message_Batches{Batches: &wire.Batches{Batches: [][]byte{encoded}}}}, emptied.ID)
 	s.runFor(time.Second)
 	for _, sender := range []*sim.Node{peer, removed} {
-		sender.Host.GetEnv().Send(&wire.Message{Collection: uint64(collection.ID), Body: &wire.Message_BatchFetch{BatchFetch: &wire.BatchFetch{OfferedDigests: digest[:]}}}, emptied.ID)
+		query := &wire.Message_BatchFetch{BatchFetch: &wire.BatchFetch{OfferedDigests: digest[:]}}
+		sender.Host.GetEnv().Send(fetchtest.MarkQuery(&wire.Message{Collection: uint64(collection.ID), Body: query}), emptied.ID)
 	}
 	s.runFor(5 * time.Second)
 	s.requireTrue(answerCounts[2] > 0 && answerCounts[3] == 0, "b got %d messages with batches and c %d, expected some and none", answerCounts[2], answerCounts[3])

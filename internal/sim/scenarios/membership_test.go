@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"pinegate.example/cordon/internal/bench/workload"
+	"pinegate.example/cordon/internal/fetch/fetchtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
@@ -108,7 +109,7 @@ func TestMembershipChangeKeepsEveryConfirmedWrite(t *testing.T) {
 		isStopped, hasFaults bool
 	}{
 		"partner is gone":            {collection: "a+b", change: newClosure(1), isStopped: true},
-		"partner of v0.2.0":          {collection: "a+b", change: newClosure(1), format: ledger.Format2},
+		"partner of v0.4.0":          {collection: "a+b", change: newClosure(1), format: ledger.Format2},
 		"closure with faults":        {collection: "a+b", change: newClosure(1, 2), hasFaults: true},
 		"one of four leaves":         {collection: "a+b+c+d", change: newClosure(1), hasFaults: true},
 		"removal of stopped member":  {collection: "a+b+c", change: newRemoval(1, 2), format: ledger.Format2, isStopped: true},
@@ -123,7 +124,7 @@ func TestMembershipChangeKeepsEveryConfirmedWrite(t *testing.T) {
 				last := ledger.CompanyID(len(collection.Committee))
 				if test.format == ledger.Format2 {
 					for _, n := range s.listCompanyNodes(last) {
-						n.SetWireVersion(wire.Version2)
+						n.SetWireVersion(wire.Version4)
 					}
 				}
 				s.startNodes()
@@ -389,7 +390,7 @@ func TestRemovedMemberGetsNothingLater(t *testing.T) {
 				} {
 					message.Collection = cmp.Or(message.Collection, uint64(collection.ID))
 					for _, orderer := range orderers {
-						s.GetNode(sender).Host.GetEnv().Send(message, orderer.ID)
+						s.GetNode(sender).Host.GetEnv().Send(fetchtest.MarkQuery(message), orderer.ID)
 					}
 				}
 			}
@@ -446,7 +447,7 @@ func TestLeavingVoterCommitsNothingAboveItsReport(t *testing.T) {
 			{Body: &wire.Message_Status{Status: &wire.Status{Request: 2}}}, {Body: &wire.Message_BlockRequest{BlockRequest: &wire.BlockRequest{FirstHeight: 1}}},
 		} {
 			request.Collection = uint64(collection.ID)
-			faulty.Host.GetEnv().Send(request, collection.Committee[1].Orderer(0))
+			faulty.Host.GetEnv().Send(fetchtest.MarkQuery(request), collection.Committee[1].Orderer(0))
 		}
 		s.runUntil("the answers of b", func() bool { return len(answers) == 2 })
 		for _, seat := range collection.Committee[1:] {

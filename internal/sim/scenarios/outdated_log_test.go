@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/fetch/fetchtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
@@ -174,7 +175,7 @@ func buildHeightRequests(collection *ledger.Collection, height, otherHeight uint
 			{Dependency: uint64(collection.ID), UsableHeight: height, RequiredHeight: otherHeight, ExchangedHeight: otherHeight},
 		}}}})
 	for _, request := range requests {
-		request.Collection = uint64(collection.ID)
+		fetchtest.MarkQuery(request).Collection = uint64(collection.ID)
 	}
 	return requests
 }

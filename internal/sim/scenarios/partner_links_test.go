@@ -6,7 +6,6 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/sim"
-	"pinegate.example/cordon/internal/wire"
 )
 
 // startIdlePartners returns two companies with a shared collection, and the orderers of the second.
@@ -54,21 +53,4 @@ func TestPartnersOutageLeavesVotersReady(t *testing.T) {
 		s.GetNode(id).Crash(sim.KillProcess)
 	}
 	requireReadyVoters("stopped")
-}
-
-// The check was in flight while its sender restarted with the program of v0.3.0. The simulator fails a run that sends that program an unknown message.
-func TestPartnerCheckOfRolledBackOrdererGetsNoAnswer(t *testing.T) {
-	t.Parallel()
-	topology := newTopology(1, "a+b")
-	topology.Format = ledger.Format3
-	s := newScenario(t, 0, topology)
-	sender := s.GetNode(firstCluster.Orderer(0))
-	s.makeFaulty(sender.ID)
-	sender.SetWireVersion(wire.Version3)
-	s.startNodes()
-	s.runFor(time.Second)
-	check := &wire.Message{Collection: uint64(s.FindCollection("a+b").ID), Body: &wire.Message_PartnerCheck{PartnerCheck: &wire.PartnerCheck{}}}
-	sender.Host.GetEnv().Send(check, firstCluster.Orderer(1))
-	s.runFor(time.Second)
-	s.requireUnready("")
 }

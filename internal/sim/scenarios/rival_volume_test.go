@@ -25,7 +25,9 @@ type partnerView struct {
 // Otherwise the run ends at the first request.
 func observeHub(t *testing.T, rivalPeriod time.Duration, dropsRequests bool) (view partnerView) {
 	const step, duration = 10 * time.Millisecond, 3 * time.Second
-	s := newScenario(t, 0, newSpeedTopology(1, append(listHubCollections("c", "d", "e", "f"), "a+b")...))
+	topology := newSpeedTopology(1, append(listHubCollections("c", "d", "e", "f"), "a+b")...)
+	topology.Format = ledger.Format4 // The moderate load is near the threshold of a request, so other descriptors can keep it below that.
+	s := newScenario(t, 0, topology)
 	hub, partner, pair := s.Topology.GetCompanyID("a"), s.Topology.GetCompanyID("b"), s.FindCollection("a+b")
 	rivalCollections := slices.DeleteFunc(slices.Clone(s.Collections), func(c *ledger.Collection) bool { return c.HasMember(partner) })
 	s.startOnVirtualMachines()
@@ -90,7 +92,7 @@ func TestRequestedIntervalShowsOnlyOverloadThatLatencyShows(t *testing.T) {
 		t.Errorf("b observes %+v under the overload, and %+v without it", overloaded, idle)
 	}
 	// The latency also separates the loads that the request's value separates.
-	if moderate := observeHub(t, 30*time.Millisecond, true); moderate.highestStep == 0 || moderate.highestStep >= overloaded.highestStep ||
+	if moderate := observeHub(t, 40*time.Millisecond, true); moderate.highestStep == 0 || moderate.highestStep >= overloaded.highestStep ||
 		moderate.medianLatency <= light.medianLatency || 3*moderate.medianLatency > overloaded.medianLatency {
 		t.Errorf("b observes %+v under a moderate overload, %+v under a light load and %+v under a heavy one", moderate, light, overloaded)
 	}

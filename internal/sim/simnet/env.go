@@ -55,7 +55,7 @@ func (e *hostEnv) Random() io.Reader                  { return e.random }
 func (e *hostEnv) Logger() *slog.Logger               { return e.logger }
 
 func (e *hostEnv) GetWireVersion(peer ledger.NodeID) wire.ProtocolVersion {
-	return max(e.wireVersions[peer], wire.Version2)
+	return max(e.wireVersions[peer], wire.OldestVersion)
 }
 
 func (e *hostEnv) Send(message *wire.Message, to ...ledger.NodeID) {
