@@ -14,7 +14,7 @@ import (
 const upgradeConsequences = `The approval cannot be undone:
   - Earlier versions can no longer use the company directory, or run a node that has applied a later update.
   - A collection switches once all of its members have updated their nodes, so a private one switches at once.
-  - It then refuses clients and gateways of v0.2.0, which cannot verify its new receipts either. Those of v0.3.0 keep working.
+  - Clients and gateways of v0.4.0 keep working.
 `
 
 func newUpgradeCommand() *cobra.Command {

@@ -58,24 +58,6 @@ func TestCallRequiresTheHomeShardsOfRecentlyReplacedVersions(t *testing.T) {
 	c.requireShards(t, 0, nil, nil)
 }
 
-// A client of v0.3.0 cannot name a required shard. With one block per hour, the log time advances six times more slowly than the timestamps.
-func TestKnownBugQuietCollectionRefusesOldClientBeyond25Hours(t *testing.T) {
-	c := newTestChain()
-	c.installKeys(`return [write("first")]`)
-	c.installKeys(`return [write("second")]`)
-	for range 3 * 24 {
-		c.env.TimestampNs += int64(time.Hour)
-		c.env.LogTimeOffsetNs -= int64(time.Hour - ledger.MaxLogTimeStep)
-	}
-	call := &wire.Call{Contract: "c", Version: 2, Function: "f", Arguments: []byte("null")}
-	require.NoError(t, DeclareCallKeys(call, c.env.Registry.installed["c"].program, "own", nil))
-	var violation error
-	if shards, _ := parseOperations(t, []*wire.Operation{{Kind: &wire.Operation_Call{Call: call}}}).FindRequiredShards(&c.env, requiredShardCount); shards == getShardBit("first") {
-		violation = fmt.Errorf("three days after the upgrade, the call still requires the shards %b", shards)
-	}
-	require.ExpectFailure(t, violation, "still requires")
-}
-
 func TestCallRequiresAllShardsIfAReplacedHomeShardIsUnknown(t *testing.T) {
 	c := newTestChain()
 	for version := range maxReplacedProgramCount + 1 {

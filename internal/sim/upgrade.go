@@ -16,7 +16,7 @@ func DrawFirstFormat(seed uint64) ledger.Format {
 		return ledger.Format2
 	case random.IntN(4) == 0:
 		return ledger.Format3
-	case random.IntN(3) == 0:
+	case random.IntN(6) < 2:
 		return ledger.Format4
 	default:
 		return ledger.CurrentFormat

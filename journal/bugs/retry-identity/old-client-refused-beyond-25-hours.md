@@ -15,3 +15,5 @@
 **Way forward.** Upgrade the client, or run `cordon retention advance` every 5 minutes. A collection with a retention of versions gets such blocks by itself.
 
 **Test.** `TestKnownBugQuietCollectionRefusesOldClientBeyond25Hours`.
+
+**Obsolete since v0.5.0,** to which no client of v0.3.0 connects. Its expected failure was deleted.
