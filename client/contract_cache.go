@@ -22,6 +22,8 @@ type contractCache struct {
 	fetchLock *semaphore.Weighted
 	// snapshot is nil before the first fetch, and only moves forward in the log.
 	snapshot atomic.Pointer[contractSnapshot]
+	// evaluated is separate from snapshot, since an evaluation may read an earlier or a lagging position.
+	evaluated evaluatedPrograms
 	// queueSize counts the transactions with calls that wait for a fetch or a search, and are in no route.
 	queueSize queueSize
 }

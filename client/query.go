@@ -101,7 +101,7 @@ type Query struct {
 	// that long and found none. Resuming after its ID.Position saves reading those blocks again.
 	ProgressInterval time.Duration
 
-	// readsMessages selects the records of messages between collections.
+	// readsMessages selects the system records: those of messages between collections, and of contracts.
 	readsMessages bool
 }
 

@@ -30,6 +30,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [Sharing a block's budgets among clients](fair-budgets.md). For contract steps in format 3, it is **superseded** by [Contract steps are declared](declared-steps.md).
 - [Contract steps are declared](declared-steps.md)
 - [Calls run in parallel](parallel-calls.md)
+- [Evaluating a call in the client](evaluation.md)
 - [Predicting the size of a result](result-reservations.md)
 - [Congestion control in the SDK](client-congestion.md)
 - [Congestion collapse with large values](large-value-overload.md)

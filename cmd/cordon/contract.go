@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -96,8 +98,18 @@ func newContractCallCommand() *cobra.Command {
 		Example: `  cordon contract call maker-a stock receive '{"lot": "42", "site": "basel", "doses": 100}' --as maker-a`,
 	}
 	path := command.Flags().String("file", "", "read the JSON arguments from `file`, or from standard input if it is -")
-	addAfterFlag(command, configureTransactionCommand(command, func(operands []string) ([]clientjson.Operation, error) {
+	var options *clientcli.Options
+	options = configureTransactionCommand(command, func(operands []string) ([]clientjson.Operation, error) {
+		if !options.IsDryRun && cmp.Or(options.Via, options.At, options.Time) != "" {
+			return nil, errors.New("--via, --at and --time need --dry-run")
+		}
 		return clientcli.ParseCall(operands, *path, command.InOrStdin())
-	}))
+	})
+	addAfterFlag(command, options)
+	flags := command.Flags()
+	flags.BoolVar(&options.IsDryRun, "dry-run", false, "run the function here, on verified records, and show its writes without changing anything")
+	flags.StringVar(&options.Via, "via", "", "with --dry-run, read through `collection`, which depends on COLLECTION, so that no partner is needed")
+	flags.StringVar(&options.At, "at", "", "with --dry-run, use the records and the contract as of `position`, or of a transaction ID")
+	flags.StringVar(&options.Time, "time", "", "with --dry-run, the `timestamp` of ctx.time, such as 2030-01-31T12:00:00Z (default: now)")
 	return command
 }

@@ -13,12 +13,7 @@ import (
 
 func printText(stdout, stderr io.Writer, receipt *client.Receipt, operations []clientjson.Operation) error {
 	fmt.Fprintln(stderr, receipt.Status, receipt.ID)
-	for _, event := range receipt.Events {
-		if event.IsSentMessage() {
-			continue
-		}
-		fmt.Fprintf(stderr, "event %s %s %s\n", event.Contract, formatText(event.Name), clientjson.EscapeUnprintable(event.Data))
-	}
+	printEvents(stderr, receipt.Events)
 	isCallResult := findCallResults(operations)
 	for index, value := range receipt.Values {
 		if _, err := fmt.Fprintln(stdout, formatResult(value, isCallResult[index])); err != nil {
@@ -26,6 +21,14 @@ func printText(stdout, stderr io.Writer, receipt *client.Receipt, operations []c
 		}
 	}
 	return nil
+}
+
+func printEvents(output io.Writer, events []client.Event) {
+	for _, event := range events {
+		if !event.IsSentMessage() {
+			fmt.Fprintf(output, "event %s %s %s\n", event.Contract, formatText(event.Name), clientjson.EscapeUnprintable(event.Data))
+		}
+	}
 }
 
 // findCallResults returns the indexes of the values that the calls among operations return.

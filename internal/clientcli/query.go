@@ -29,7 +29,6 @@ const (
 type QueryOptions struct {
 	// Of Options, Timeout applies to each page.
 	Options
-	Via   string
 	Limit int
 	// Start, End and IsReversed are those of a scan.
 	Start, End string
@@ -89,7 +88,8 @@ func runGetQuery(ctx context.Context, stdout, stderr io.Writer, options Options,
 	for index, operation := range operations {
 		keys[index] = operation.Key
 	}
-	return RunQuery(stdout, stderr, QueryOptions{Options: options, Via: collection}, cmp.Or(string(operations[0].From), collection),
+	options.Via = collection
+	return RunQuery(stdout, stderr, QueryOptions{Options: options}, cmp.Or(string(operations[0].From), collection),
 		func(q *QueryCommand) error { return q.printRecords(ctx, keys) })
 }
 

@@ -37,6 +37,9 @@ type Options struct {
 	IsJSON, IsRaw bool
 	// At is the position or the transaction ID as of which a get or a query reads, or empty for the latest.
 	At string
+	// IsDryRun evaluates a call instead of submitting it. Time and Via are those of a client.EvaluationQuery, and Via also of a query.
+	IsDryRun  bool
+	Time, Via string
 	// ReceiptPath, if set, names a new file for a receipt that shows the parts in Disclosure.
 	ReceiptPath string
 	Disclosure  []string
@@ -111,6 +114,12 @@ func RunTransaction(ctx context.Context, stdout, stderr io.Writer, options Optio
 	}
 	if options.IsJSON && !utf8.ValidString(options.IdempotencyKey) {
 		return errors.New("--idempotency-key is not UTF-8, so --json cannot print it")
+	}
+	if options.IsDryRun {
+		if options.ReceiptPath != "" || options.Disclosure != nil || options.IdempotencyKey != "" {
+			return errors.New("--dry-run excludes --receipt, --disclose and --idempotency-key, since it has no receipt")
+		}
+		return runEvaluation(ctx, stdout, stderr, options, collection, operations[0])
 	}
 	if options.At != "" {
 		return runGetQuery(ctx, stdout, stderr, options, collection, operations)

@@ -16,8 +16,8 @@ const (
 // ParseFormat1 is Parse for a block of format 1, whose transactions have no limit on nested fields.
 func ParseFormat1(encoded []byte) (*Transaction, error) {
 	t, err := parseTransaction(encoded, dropLaterApprovalFields(encoded))
-	if err == nil && (t.UsesMessages || t.HasPurge) {
-		return nil, errors.New("format 1 has neither messages nor purges")
+	if err == nil && (t.UsesMessages || t.HasPurge || t.QueriesContracts) {
+		return nil, errors.New("format 1 has no messages, purges or queries of contracts")
 	}
 	return t, err
 }

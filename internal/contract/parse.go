@@ -116,6 +116,9 @@ func (t *Transaction) checkKind() error {
 	if t.Query != nil && t.Inspection != nil && selectsMessageRecords(t.Query) {
 		t.Inspection, t.UsesMessages = nil, true
 	}
+	if t.Query != nil && t.Inspection != nil && selectsContractRecords(t.Query) {
+		t.Inspection, t.QueriesContracts = nil, true
+	}
 	kindCount := 0
 	for _, isSet := range [...]bool{
 		len(t.operations) > 0, t.Approval != nil, t.Inspection != nil, t.Revocation != nil, t.Query != nil, t.FenceShard != nil,

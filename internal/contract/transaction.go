@@ -54,6 +54,8 @@ type Transaction struct {
 	Keys []Key
 	// UsesMessages is set if one of Keys is a message record, or if Query reads those.
 	UsesMessages bool
+	// QueriesContracts is set if Query reads the manifest or sources.
+	QueriesContracts bool
 	// HasPurge is set if one of Keys is purged.
 	HasPurge bool
 	// At most one of these is set. The transaction then has no operations, and is not for Execute.

@@ -18,7 +18,7 @@ type waitGroup struct {
 }
 
 func (e *exchange) findWaitGroup(isStream bool) waitGroup {
-	group := waitGroup{collection: cmp.Or(e.parameters.Get("via"), e.collection), isRead: isReadRequest(e.request), isStream: isStream}
+	group := waitGroup{collection: cmp.Or(e.parameters.Get("via"), e.collection), isRead: e.changesNothing(), isStream: isStream}
 	keys := e.parameters["key"]
 	if prefix := e.parameters.Get("prefix"); query.HasWholeTag([]byte(prefix)) {
 		keys = []string{prefix}
@@ -64,7 +64,7 @@ func (e *exchange) chargeResult(byteCount int) (*deadlineWriter, error) {
 	if byteCount < writeChunkBytes && e.heldBytes == nil {
 		return writer, nil
 	}
-	if isReadRequest(e.request) && !e.byteBudget.HasOverdraftRoom(int64(byteCount)) {
+	if e.changesNothing() && !e.byteBudget.HasOverdraftRoom(int64(byteCount)) {
 		return nil, newProblem(codeOverloaded, "the responses in progress exceed the limit of %d bytes", maxHeldBytes)
 	}
 	writer.account = e.getAccount()

@@ -268,6 +268,26 @@ paths:
         "409": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
         default: {$ref: "#/components/responses/NotSent"}
+  /v1/collections/{collection}/contracts/{name}/evaluations:
+    post:
+      operationId: evaluateCall
+      summary: Run a function in the gateway, on verified records, without changing anything
+      parameters:
+        - $ref: "#/components/parameters/collection"
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: function, in: query, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/at"
+        - {name: time, in: query, description: "The call's ctx.time. It defaults to now, but with at a call that reads it needs it.", schema: {type: string, format: date-time}}
+        - $ref: "#/components/parameters/via"
+        - $ref: "#/components/parameters/allowStale"
+      requestBody:
+        description: The call's arguments, of at most 1 MiB. An empty body is null.
+        content: {application/json: {schema: {}}}
+      responses:
+        "200":
+          description: What the call would do, also if it would be refused.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Evaluation"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/collections/{collection}/contracts/{name}/approval:
     put:
       operationId: approveContract
@@ -418,6 +438,31 @@ components:
         status: {type: string, enum: [accepted, rejected, pending, sent], description: "With sent, the caller has no access to the destination, and a relay delivers it."}
         reason: {type: string, description: Why the destination's contract rejected it.}
         waiting_for: {$ref: "#/components/schemas/Names", description: The other signers whose relays it needs next.}
+    Evaluation:
+      type: object
+      additionalProperties: false
+      required: [status, has_receipt, at, position, version, digest, steps]
+      properties:
+        status: {type: string, enum: [would_apply, would_refuse]}
+        has_receipt: {type: boolean, const: false}
+        reason: {type: string}
+        message: {type: string, description: The contract's message or the interpreter's full error.}
+        at: {type: string, description: "The positions that were read, as the parameter at takes them.", examples: ["maker+supplier:1042[all:98877]"]}
+        position: {$ref: "#/components/schemas/Position"}
+        version: {type: integer, format: int64, description: The version of the contract that ran.}
+        digest: {type: string}
+        value: {description: "The function's result: any JSON value."}
+        writes: {type: array, items: {$ref: "#/components/schemas/Record"}, description: A deleted record does not exist. Each position is 0.}
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        messages:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [channel, name, data]
+            properties: {channel: {type: string}, name: {type: string}, data: {}}
+        output: {type: array, items: {type: string}, description: The texts of print.}
+        steps: {type: integer}
     Executions:
       type: object
       additionalProperties: false

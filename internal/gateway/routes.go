@@ -49,6 +49,7 @@ var routes = []route{
 	{http.MethodGet, collectionPath + "/contracts", nil, 0, (*exchange).listContracts},
 	{http.MethodGet, collectionPath + "/contracts/{name}", []string{"digest"}, 0, (*exchange).getContract},
 	{http.MethodDelete, collectionPath + "/contracts/{name}", nil, 0, (*exchange).retireContract},
+	{http.MethodPost, evaluationsPath, []string{"function", "at", "time", "via", "allow_stale"}, script.MaxArgumentBytes, (*exchange).evaluateCall},
 	{http.MethodPut, collectionPath + "/contracts/{name}/approval", []string{"at"}, script.MaxSourceBytes, (*exchange).approveContract},
 }
 
@@ -126,7 +127,7 @@ func (g *gateway) dispatchMethod(candidates []route, writer http.ResponseWriter,
 	}(e.ctx, request.Header.Get("Authorization"))
 	if err := e.runRoute(&candidates[index]); err != nil {
 		failure := convertError(err)
-		if !isReadRequest(request) && failure.Outcome == nil {
+		if !e.changesNothing() && failure.Outcome == nil {
 			failure.Outcome = e.buildNotSentOutcome(err)
 		}
 		g.sendProblem(writer, failure)

@@ -194,6 +194,8 @@ type Rules struct {
 	RefundsAfterDeparture bool
 	// HasReverseScans: a scan can ask for descending keys.
 	HasReverseScans bool
+	// QueriesContracts: a get can read the manifest and the sources of the contracts, also those of a dependency.
+	QueriesContracts bool
 	// ReportsLogTime: the result of an inspection includes the log time.
 	ReportsLogTime bool
 	// RefusesUnreachedPositions: a condition may not name a position after the state that its transaction reads.

@@ -15,6 +15,7 @@ func buildFormat5Rules() Rules {
 	// Budgets.
 
 	// Contracts.
+	rules.QueriesContracts = true
 
 	// Block records and replies.
 

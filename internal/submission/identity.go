@@ -73,6 +73,16 @@ func (i *Identity) ListCredentials(collection *ledger.Collection, now time.Time)
 	return indexes
 }
 
+// DescribeCaller returns the client name and the roles that a contract sees, from the credential for the first of collections that has one.
+func (i *Identity) DescribeCaller(now time.Time, collections ...*ledger.Collection) (clientName string, roles []string) {
+	for _, collection := range collections {
+		if indexes := i.ListCredentials(collection, now); len(indexes) > 0 {
+			return i.credentials[indexes[0]].ClientName, i.credentials[indexes[0]].roles
+		}
+	}
+	return "", nil
+}
+
 // selectCredential returns the first credential for collection that permits
 // draft, or else any for collection, since only the executors' verdict counts. It
 // never returns one for another collection, whose ID the members must not see.

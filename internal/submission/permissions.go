@@ -125,6 +125,12 @@ func (c *credential) checkPrefixes(transaction *contract.Transaction) error {
 		return nil
 	case transaction.Query != nil && transaction.UsesMessages && !c.coversPrefix(0, nil, false):
 		return errMessagesDenied
+	case transaction.QueriesContracts:
+		// As for an inspection, any prefix of the collection gives access to its contracts.
+		if !c.hasGrant(ledger.CollectionID(transaction.Query.Collection), func(*wire.Grant) bool { return true }) {
+			return errReadDenied
+		}
+		return nil
 	case transaction.Query != nil:
 		return c.checkQuery(transaction.Query)
 	}

@@ -82,6 +82,35 @@ func TestUserCannotExceedItsCredential(t *testing.T) {
 	}
 }
 
+func TestQueryOfContractsNeedsFormat5AndAGrant(t *testing.T) {
+	parseGet := func(keys ...[]byte) (*contract.Transaction, error) {
+		return contract.Parse(wire.Encode(&wire.Transaction{
+			IdempotencyKey: []byte("k"), Inspection: &wire.Inspection{}, Query: &wire.Query{Kind: &wire.Query_Get{Get: &wire.GetQuery{Keys: keys}}},
+		}))
+	}
+	manifestKey, sourceKey := []byte(contract.ManifestKey), []byte(contract.FormatSourceKey(make([]byte, 32)))
+	for _, otherKey := range []string{"mo1", "cc", string(sourceKey[:32]), "x" + string(sourceKey[1:])} {
+		if _, err := parseGet(manifestKey, []byte(otherKey)); err == nil {
+			t.Errorf("a get of the system record %q is well-formed", otherKey)
+		}
+	}
+	f, get := newFixture(t), require.Value(parseGet(manifestKey, sourceKey))
+	for _, test := range []struct {
+		grant    *wire.Grant
+		format   ledger.Format
+		expected wire.Reason
+	}{
+		{&wire.Grant{Prefix: []byte("unit/")}, ledger.Format5, admitted},
+		{&wire.Grant{}, ledger.Format4, wire.Reason_REASON_MALFORMED},
+		{&wire.Grant{Collection: uint64(f.private.ID) + 2}, ledger.Format5, unauthorized},
+	} {
+		permissions := &wire.Permissions{HasPrefixLimit: true, Grants: []*wire.Grant{test.grant}}
+		if actual := f.admitWithPermissions(permissions, slices.Clone[[]byte], get, test.format); actual != test.expected {
+			t.Errorf("grant %v in format %d: got %s, expected %s", test.grant, test.format, actual, test.expected)
+		}
+	}
+}
+
 func TestOnlyAnIssuedPurgerPurges(t *testing.T) {
 	f, purger := newFixture(t), &wire.Permissions{ServesUsers: true, FurtherRoles: []string{"purger"}}
 	encoded := wire.Encode(&wire.Transaction{IdempotencyKey: []byte("k"), Operations: []*wire.Operation{contract.NewPurge([]byte("patient"))}})

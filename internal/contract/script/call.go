@@ -61,6 +61,8 @@ type Call struct {
 	Print func(text string)
 	// HasReadBlock is an output: the call has read its position or its time.
 	HasReadBlock bool
+	// HasReadTime is an output: the call has read its time.
+	HasReadTime bool
 }
 
 // Event is one call of ctx.emit. Data is JSON.
@@ -214,7 +216,8 @@ func (*contextValue) AttrNames() []string { return contextFields }
 
 // Attr implements starlark.HasAttrs.
 func (c *contextValue) Attr(name string) (starlark.Value, error) {
-	c.call.HasReadBlock = c.call.HasReadBlock || name == "position" || strings.HasPrefix(name, "time")
+	c.call.HasReadTime = c.call.HasReadTime || strings.HasPrefix(name, "time")
+	c.call.HasReadBlock = c.call.HasReadBlock || name == "position" || c.call.HasReadTime
 	switch call := c.call; name {
 	case "client":
 		return starlark.String(call.Caller.Client), nil

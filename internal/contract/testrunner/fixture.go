@@ -1,7 +1,6 @@
 package testrunner
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -16,8 +15,6 @@ import (
 
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/contract/script"
-	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/wire"
 )
 
 // defaultTime is 2030-01-01T00:00:00Z, in Unix seconds.
@@ -237,24 +234,16 @@ func (f *fixture) runCall(thread *starlark.Thread, builtinName string, call *scr
 
 // checkSizes applies the limits that executors enforce outside a call.
 func (f *fixture) checkSizes(records *callRecords, value []byte, events []script.Event) *script.Error {
-	loadedBytes, writtenBytes, resultBytes := 0, 0, len(value)
+	loadedBytes, writtenBytes := 0, 0
 	for index, key := range records.keys {
 		if loadedBytes += len(records.stored[key]); records.isWritten[index] {
 			writtenBytes += len(records.declared[key])
 		}
 	}
-	for _, event := range events {
-		resultBytes += contract.ComputeEventCharge(&wire.Event{Contract: f.contractName, Name: event.Name, Data: event.Data})
+	if err := contract.CheckCallSizes(f.contractName, loadedBytes, writtenBytes, value, events); err != nil {
+		return &script.Error{Message: "result_too_large: " + err.Error()}
 	}
-	checkSize := func(subject string, byteCount, limit int) *script.Error {
-		if byteCount <= limit {
-			return nil
-		}
-		return &script.Error{Message: fmt.Sprintf("result_too_large: %s of %d bytes exceed %d", subject, byteCount, limit)}
-	}
-	return cmp.Or(checkSize("declared records", loadedBytes, contract.MaxLoadedBytes),
-		checkSize("result and events", resultBytes, ledger.MaxResultBytes),
-		checkSize("written values", writtenBytes, contract.MaxWrittenBytes))
+	return nil
 }
 
 func buildCallResult(thread *starlark.Thread, encodedValue []byte, events []script.Event, messages []sentMessage) (_ starlark.Value, err error) {

@@ -60,7 +60,7 @@ func (b *Builder) answerQueries(header *ledger.Header, queries []*apply.Answer) 
 	for _, a := range queries {
 		request := a.Transaction.Body.Query
 		storage := &queryStorage{builder: b, header: header, collection: b.Collection, submission: a.Transaction.Opened}
-		if storage.namespace = records.NamespaceUser; a.Transaction.Body.UsesMessages {
+		if storage.namespace = records.NamespaceUser; a.Transaction.Body.UsesMessages || a.Transaction.Body.QueriesContracts {
 			storage.namespace = records.NamespaceSystem
 		}
 		source := query.Source{
