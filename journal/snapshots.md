@@ -62,3 +62,25 @@ The first column of bytes varies with the distance to the last snapshot, and the
   pausing between them.
 
 Only the last of these was found by a test. The others were found by reasoning about the design, and have tests now.
+
+## Random keys beyond the page cache
+
+The figures above had the files in memory, and nearly sequential keys. With 50,000 inserts a second of random keys, each value cost one random disk read,
+and the certifying checkpoint waited for all that were left.
+
+| Option | Verdict |
+|---|---|
+| Keep each value's hash in the index, and compute the root from those | Rejected on paper. It triples the index, helps only a new format, and installing a base still reads each value at random |
+| Certify a snapshot when the executors report it complete | Rejected on paper. No report may leave the firewall, so the root would need a certificate outside the log, on which bases, restores and transfers would all depend |
+| A sum of hashes per chunk, which allows any order of reads | Rejected. A sum of 256-bit hashes of chosen values can be forged |
+| Sort the reads of 128 MiB of chunks in memory | Rejected on paper. It reads the log once per 128 MiB, which is quadratic: 146 GB for a snapshot of 4.3 GB |
+| **An external sort through a temporary file** (chosen) | It changes no digest, so it also helps the released formats and the installation of a base. It writes the snapshot once more, and needs temporary space |
+| **Slow execution evenly while the snapshot is behind** (chosen) | It bounds the wait on any disk. By itself it would only turn the stall into a lower throughput |
+
+One cluster with f=h=0 and g=1 ran on four cores of a shared machine, with one executor stopped. The other two had their open files evicted from the page cache once a second, the temporary
+one included. The load was 5,000 transactions a second for 130 s, each with 10 inserts of 250 bytes. The third snapshot had 3.2 million records. These are single runs.
+
+| | Longest commit gap | Dropped | p99 | One executor read, wrote |
+|---|---|---|---|---|
+| v0.4.0 | 50.7 s | 19% | | 20.4 GB, 2.3 GB |
+| External sort and pacing | 0.15 s | None | 202 ms | 5.2 GB, 4.1 GB |

@@ -66,7 +66,8 @@ func (p *pipeline) hasWholeHistory() bool { return p.hasGenesis && p.getHistoryG
 // awaitsHistory reports whether the next block cannot execute yet. It precedes the installed snapshot only
 // after a crash between the installation and the end of its transfer.
 func (p *pipeline) awaitsHistory() bool {
-	return p.executed.height < p.getHistoryGap().GetSnapshot().GetHeight() || p.precedesBase() || p.transfers.AwaitRevisionAfter(p.failedRevision)
+	return p.executed.height < p.getHistoryGap().GetSnapshot().GetHeight() || p.precedesBase() || p.transfers.AwaitRevisionAfter(p.failedRevision) ||
+		p.run == nil && p.replica.AwaitSnapshotPace()
 }
 
 // isStorageWaiting reports whether the first unstored block waits, and no job works on it or on a later one.

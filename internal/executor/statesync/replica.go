@@ -103,6 +103,9 @@ func (r *Replica) AdvanceBackgroundWork(schedule *wire.SnapshotSchedule, logCost
 	r.history.advance()
 }
 
+// AwaitSnapshotPace reports whether the next block must wait until the pending snapshot has advanced.
+func (r *Replica) AwaitSnapshotPace() (mustWait bool) { return r.snapshots.awaitPace() }
+
 // IsFetching reports whether FetchGenesis or FetchState has yet to call its done. Neither may be called until then.
 func (r *Replica) IsFetching() bool { return r.isFetching }
 

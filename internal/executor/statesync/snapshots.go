@@ -17,6 +17,8 @@ const (
 	minScanFactor = snapshot.ScanFactor * 3 / 2
 	// A job of a snapshot that is behind runs up to maxLateStepCount steps, since on a busy node each job waits for a core.
 	maxLateStepCount = 4
+	// Execution waits while the pending snapshot is maxDeficitCost behind an even pace, which is a fraction of a second of work.
+	maxDeficitCost = 32 << 20
 )
 
 // snapshotRunner computes the pending snapshot of the schedule. If a state transfer has passed the certified
@@ -33,6 +35,48 @@ type snapshotRunner struct {
 	builder       *records.SnapshotBuilder
 	builderHeight uint64
 	isBusy        bool
+	// pace is that of the builder after its last job. isExecutionWaiting is true if a block waits for the next job.
+	pace               snapshotPace
+	isExecutionWaiting bool
+}
+
+// snapshotPace spreads the remaining work of a pending snapshot over the log through its checkpoint. An executor that
+// cannot compute it at that pace executes more slowly, so no block waits for more work than its own cost accounts for.
+type snapshotPace struct {
+	height uint64
+	// The builder had startProgress at startLogCost.
+	startLogCost, startProgress, progress uint64
+}
+
+// isOverdue reports whether the work for the pending snapshot of schedule is more than maxDeficitCost behind at logCost.
+func (p snapshotPace) isOverdue(schedule *wire.SnapshotSchedule, logCost uint64) bool {
+	pending := schedule.GetPending()
+	if pending == nil || pending.Height != p.height || logCost <= p.startLogCost || schedule.DueLogCost <= p.startLogCost {
+		return false
+	}
+	maxCost := snapshot.EstimateMaxPendingCost(schedule)
+	elapsedFraction := min(float64(logCost-p.startLogCost)/float64(schedule.DueLogCost-p.startLogCost), 1)
+	return p.progress+maxDeficitCost < p.startProgress+uint64(elapsedFraction*float64(maxCost-min(p.startProgress, maxCost)))
+}
+
+// awaitPace reports whether execution must wait for the pending snapshot. If so, handleRevision runs when that ends.
+func (r *snapshotRunner) awaitPace() (mustWait bool) {
+	mustWait = r.selectSnapshot() == r.schedule.GetPending() && r.pace.isOverdue(r.schedule, r.logCost)
+	r.isExecutionWaiting = r.isExecutionWaiting || mustWait
+	return mustWait
+}
+
+// recordProgress takes the builder of target after a job.
+func (r *snapshotRunner) recordProgress(target *wire.Snapshot) {
+	if r.builderHeight != target.Height {
+		r.pace = snapshotPace{}
+	} else if r.pace.progress = r.builder.EstimateProgress(); r.pace.height != target.Height {
+		r.pace.height, r.pace.startLogCost, r.pace.startProgress = target.Height, r.logCost, r.pace.progress
+	}
+	if r.isExecutionWaiting && !r.awaitPace() {
+		r.isExecutionWaiting = false
+		r.handleRevision()
+	}
 }
 
 // selectSnapshot returns nil if there is nothing to compute now.
@@ -54,7 +98,7 @@ func (r *snapshotRunner) isBehind(target *wire.Snapshot) bool {
 	if isCertified(target) || r.builderHeight != target.Height {
 		return false
 	}
-	return r.isAwaited || r.builder.GetCost() < minScanFactor*(r.logCost-target.LogCost)
+	return r.isAwaited || r.isExecutionWaiting || r.pace.progress < minScanFactor*(r.logCost-target.LogCost)
 }
 
 func (r *snapshotRunner) advance() {
@@ -74,6 +118,7 @@ func (r *snapshotRunner) advance() {
 		}
 		return err
 	}, func() (pauseFactor int) {
+		r.recordProgress(target)
 		switch {
 		case computed != nil && isCertified(target):
 			r.checkedHeight = target.Height
@@ -95,6 +140,9 @@ func (r *snapshotRunner) advance() {
 // runStep runs in a job. It returns the snapshot once that is complete.
 func (r *snapshotRunner) runStep(target *wire.Snapshot) (computed *wire.Snapshot, err error) {
 	if r.builderHeight != target.Height {
+		if r.builder != nil {
+			r.builder.Close()
+		}
 		if r.builder, err = r.store.NewSnapshotBuilder(r.getID(), target); err != nil {
 			return nil, err
 		}

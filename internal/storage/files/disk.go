@@ -79,6 +79,11 @@ func CreateTemporary(directoryPath, name string) (File, error) {
 	return &diskFile{name: name, file: file}, nil
 }
 
+// CreateTemporary is the function of that name, on the volume of d.
+func (d *DiskDirectory) CreateTemporary(name string) (File, error) {
+	return CreateTemporary(d.path, name)
+}
+
 // Open implements Directory. A file that the process may not write is opened for reading.
 func (d *DiskDirectory) Open(name string) (File, error) {
 	file, err := os.OpenFile(d.getPath(name), os.O_RDWR, 0)

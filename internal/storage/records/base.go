@@ -1,6 +1,9 @@
 package records
 
 import (
+	"bytes"
+	"errors"
+
 	"google.golang.org/protobuf/proto"
 
 	"pinegate.example/cordon/internal/wire"
@@ -68,8 +71,10 @@ func (c *collection) updateHistory(change func(*wire.HistoryState)) error {
 type BaseInstaller struct {
 	receiver      *SnapshotReceiver
 	missingChunks []int
-	reader        *SnapshotChunkReader
 	readerHeights []*wire.ReaderHeight
+	// stream is nil before the first step. Its next chunk has chunkIndex.
+	stream     *chunkStream
+	chunkIndex int
 }
 
 // NewBaseInstaller starts or resumes the installation of certified. The error is ErrNoSnapshot until that is computed.
@@ -95,17 +100,33 @@ func (i *BaseInstaller) RunStep() (isInstalled bool, err error) {
 		}
 		return true, i.receiver.Install(nil, nil)
 	}
-	if i.reader == nil {
-		if i.reader, err = c.store.NewSnapshotChunkReader(c.id, i.receiver.snapshot.Height, i.missingChunks[0]); err != nil {
+	if i.stream == nil {
+		reader, err := c.store.NewSnapshotChunkReader(c.id, i.receiver.snapshot.Height, i.missingChunks[0])
+		if err != nil {
 			return false, err
 		}
+		i.stream, i.chunkIndex = &chunkStream{scanner: reader.scanner, isOfInstaller: true}, i.missingChunks[0]
 	}
-	chunk, _, err := i.reader.RunStep()
-	if err == nil && chunk != nil {
-		err = i.receiver.AddChunk(i.missingChunks[0], chunk)
-		i.missingChunks, i.reader = i.missingChunks[1:], nil
+	isComplete, err := i.stream.runStep(i.addChunk)
+	switch {
+	case errors.Is(err, ErrHistoryMissing):
+		return false, ErrNoSnapshot
+	case errors.Is(err, ErrInvalidChunk), isComplete && len(i.missingChunks) > 0:
+		return false, c.buildChangedChunkError(i.receiver.snapshot.Height, i.missingChunks[0])
+	case len(i.missingChunks) == 0:
+		i.stream.abandonWindow()
 	}
 	return false, err
+}
+
+func (i *BaseInstaller) addChunk(_ *wire.SnapshotChunk, chunk []byte) (err error) {
+	if len(i.missingChunks) > 0 && i.missingChunks[0] == i.chunkIndex {
+		if err = i.receiver.AddChunk(i.chunkIndex, bytes.Clone(chunk)); err == nil {
+			i.missingChunks = i.missingChunks[1:]
+		}
+	}
+	i.chunkIndex++
+	return err
 }
 
 // EstimateGenesisCost returns about what the complete genesis adds to a base. The executors of a cluster agree on it.

@@ -57,6 +57,8 @@ type collection struct {
 	// hasDroppedSalvage is set by noteDroppedSalvage.
 	hasDroppedSalvage atomic.Bool
 	keptSnapshots     keptSnapshots
+	// The keys of openStreams are each *chunkStream that has a spill file.
+	openStreams sync.Map
 
 	// writeMutex orders the modifications of the logs and of view.
 	writeMutex sync.Mutex

@@ -13,6 +13,7 @@
 //	salvage.go    the files that repair.go has discarded, until the peers have supplied their content again
 //
 // read.go and iterator.go combine these parts, and snapshot_*.go compute, serve and receive snapshots.
+// snapshot_window.go sorts their values through a temporary file.
 // The kv.Store holds only the entries of keys.go.
 //
 // A record's version is the log position of its write. Position 0 is the genesis, and a delete is a

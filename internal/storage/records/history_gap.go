@@ -95,6 +95,7 @@ func (c *collection) updateGap(change func(*wire.HistoryGap) *wire.HistoryGap) e
 	if err != nil || gap.GetSnapshot().GetHeight() == earlierHeight {
 		return err
 	}
+	c.abandonStreams(func(s *chunkStream) bool { return s.scanner.snapshot.Height < gap.GetSnapshot().GetHeight() })
 	return c.removeReceivedSnapshots(func(height uint64) bool { return height <= earlierHeight })
 }
 

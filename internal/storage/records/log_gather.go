@@ -56,9 +56,11 @@ func (g *logGatherer) readValues(log *segmentedLog, destination []byte) (err err
 			remaining, err = g.copyRound(log, remaining, destination)
 		}
 	}
-	g.values, g.sortKeys = g.values[:0], g.sortKeys[:0]
+	g.reset()
 	return err
 }
+
+func (g *logGatherer) reset() { g.values, g.sortKeys = g.values[:0], g.sortKeys[:0] }
 
 // readRound reads the spans of the first values of sortKeys.
 func (g *logGatherer) readRound(log *segmentedLog, sortKeys []uint64) error {

@@ -43,6 +43,9 @@ func (r *SnapshotChunkReader) RunStep() (chunk []byte, keyCount int, err error) 
 	if !s.isChunkComplete() {
 		remainingKeyCount, err := s.scanKeys(maxKeyCount)
 		keyCount = maxKeyCount - remainingKeyCount
+		if err == nil {
+			err = s.gatherer.readValues(c.log, s.encoder.Chunk)
+		}
 		if errors.Is(err, ErrHistoryMissing) {
 			return nil, 0, ErrNoSnapshot
 		}
@@ -51,9 +54,13 @@ func (r *SnapshotChunkReader) RunStep() (chunk []byte, keyCount int, err error) 
 		}
 	}
 	if hash := sha256.Sum256(s.encoder.Chunk); !bytes.Equal(hash[:], r.hash) {
-		// Merges may have removed the entries of a snapshot that was dropped meanwhile.
-		_, err := c.store.GetSnapshot(c.id, s.snapshot.Height)
-		return nil, keyCount, cmp.Or(err, fmt.Errorf("%w: chunk %d at block %d", ErrChunkChanged, s.chunkIndex, s.snapshot.Height))
+		return nil, keyCount, c.buildChangedChunkError(s.snapshot.Height, s.chunkIndex)
 	}
 	return s.encoder.Chunk, keyCount, nil
+}
+
+func (c *collection) buildChangedChunkError(height uint64, chunkIndex int) error {
+	// Merges may have removed the entries of a snapshot that was dropped meanwhile.
+	_, err := c.store.GetSnapshot(c.id, height)
+	return cmp.Or(err, fmt.Errorf("%w: chunk %d at block %d", ErrChunkChanged, chunkIndex, height))
 }

@@ -44,6 +44,7 @@ func (s *Store) NewSnapshotReceiver(collection uint64, certified *wire.Snapshot,
 	if err != nil {
 		return nil, err
 	}
+	c.abandonStreams(func(s *chunkStream) bool { return s.isOfInstaller })
 	r := &SnapshotReceiver{
 		collection: c, snapshot: certified, list: slices.Clone(list),
 		buffered: make([][]byte, list.GetChunkCount()), isWritten: make([]bool, countTables(list)),

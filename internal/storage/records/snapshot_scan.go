@@ -26,7 +26,7 @@ type chunkScanner struct {
 	chunkIndex   int
 	isExhausted  bool
 	encoder      snapshot.ChunkEncoder
-	// gatherer fills in the chunk's values that are in the value log.
+	// gatherer has the chunk's values that are in the value log, and that the caller of scanKeys has yet to fill in.
 	gatherer logGatherer
 }
 
@@ -37,7 +37,9 @@ func (c *collection) newChunkScanner(s *wire.Snapshot, logEnd int64) *chunkScann
 // moveAfter starts the chunk that follows the one with chunkIndex.
 func (s *chunkScanner) moveAfter(chunkIndex int, chunk *wire.SnapshotChunk) {
 	s.chunkIndex, s.nextKey, s.nextPosition = chunkIndex+1, chunk.NextKey, chunk.NextPosition
+	s.isExhausted = len(chunk.NextKey) == 0
 	s.encoder.Reset()
+	s.gatherer.reset()
 }
 
 func (s *chunkScanner) isChunkComplete() bool {
@@ -80,7 +82,7 @@ func (s *chunkScanner) scanKeys(maxKeyCount int) (remainingKeyCount int, err err
 			isValid = s.addVersion(v, &entry)
 		}
 	}
-	if err := cmp.Or(v.source.GetError(), v.err, s.gatherer.readValues(s.collection.log, s.encoder.Chunk)); err != nil {
+	if err := cmp.Or(v.source.GetError(), v.err); err != nil {
 		return 0, err
 	}
 	s.isExhausted = !isValid

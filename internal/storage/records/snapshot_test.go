@@ -158,7 +158,7 @@ func TestSnapshotResumesAfterPowerLossAtEveryStep(t *testing.T) {
 		clone := disk.Clone()
 		clone.Crash(random.IntN(clone.CountUnsyncedBatches() + 1))
 		restarted := NewStoreWithLimits(clone, tinyLimits)
-		if require.Value(restarted.NewSnapshotBuilder(testCollection, expected)).GetCost() > 0 {
+		if require.Value(restarted.NewSnapshotBuilder(testCollection, expected)).EstimateProgress() > 0 {
 			resumedCount++
 		}
 		if actual := serveSnapshot(t, restarted, describeSnapshot(height)); !bytes.Equal(wire.Encode(actual.Snapshot), wire.Encode(expected)) {

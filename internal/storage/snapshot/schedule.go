@@ -80,11 +80,15 @@ func AdvanceSchedule(
 // minBaseCostPerSecond is the rate at which an executor must compute a base, even if the log hardly grows.
 const minBaseCostPerSecond = 2 << 20
 
+// EstimateMaxPendingCost returns the cost of the pending snapshot of schedule if no write since the last one has replaced another.
+func EstimateMaxPendingCost(schedule *wire.SnapshotSchedule) uint64 {
+	return ScanFactor * (schedule.DueLogCost - schedule.Pending.LogCost)
+}
+
 // isBaseOverdue reports whether the pending snapshot of schedule is a base that has had its time by header.
 func isBaseOverdue(schedule *wire.SnapshotSchedule, header *ledger.Header) bool {
 	pending := schedule.Pending
-	estimatedCost := ScanFactor * (schedule.DueLogCost - pending.LogCost)
-	return pending.Base != nil && header.GetLogSeconds() > pending.LogSeconds+estimatedCost/minBaseCostPerSecond
+	return pending.Base != nil && header.GetLogSeconds() > pending.LogSeconds+EstimateMaxPendingCost(schedule)/minBaseCostPerSecond
 }
 
 // NeedsBase reports whether a checkpoint with schedule must start a base at earliest, which may be nil.
