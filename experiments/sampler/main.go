@@ -1,7 +1,8 @@
 // Command sampler explains a benchmark run on separate Linux machines.
 //
 // On each node's machine, "sampler record" notes the CPU time, memory, traffic and stage latencies of every phase of
-// the workload. "sampler summarize" prints the collected records as one table per phase.
+// the workload. "sampler summarize" prints the collected records as one table per phase. "sampler clusters" prints from
+// a history when each cluster finished each phase.
 package main
 
 import (
@@ -11,11 +12,13 @@ import (
 )
 
 func main() {
-	err := errors.New("usage: sampler record FLAGS, or sampler summarize [-traffic] FILE")
+	err := errors.New("usage: sampler record FLAGS, sampler summarize [-traffic] FILE..., or sampler clusters FLAGS")
 	if len(os.Args) > 1 && os.Args[1] == "record" {
 		err = recordPhases(os.Args[2:])
 	} else if len(os.Args) > 1 && os.Args[1] == "summarize" {
 		err = summarizeRecords(os.Args[2:])
+	} else if len(os.Args) > 1 && os.Args[1] == "clusters" {
+		err = summarizeClusters(os.Args[2:])
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "sampler:", err)

@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"time"
@@ -17,22 +18,39 @@ import (
 	"pinegate.example/cordon/internal/node/host"
 )
 
+// clockTicksPerSecond is the unit of the CPU times in /proc.
+const clockTicksPerSecond = 100
+
 // recordPhases writes one record per phase to the standard output.
 func recordPhases(arguments []string) error {
 	flags := flag.NewFlagSet("record", flag.ExitOnError)
 	workloadPath := flags.String("workload", "", "the workload `file` of the run")
 	socketPath := flags.String("socket", "", "the `path` of the node's administration socket")
 	startSeconds := flags.Int64("start-at", 0, "the generators' --start-at, in Unix `seconds`")
+	listenAddress := flags.String("listen", "", "answer other samplers' probes at this `address`")
+	probedAddress := flags.String("probe", "", "measure round trips to the sampler at this `address`")
 	_ = flags.Parse(arguments) // It exits on an error.
 	definition, err := workload.Load(*workloadPath)
 	if err != nil {
 		return err
+	}
+	if *listenAddress != "" {
+		listener, err := net.Listen("tcp", *listenAddress)
+		if err != nil {
+			return err
+		}
+		go serveEchoes(listener)
+	}
+	var roundTrips probe
+	if *probedAddress != "" {
+		go roundTrips.measureRoundTrips(*probedAddress)
 	}
 	client := host.NewAdminClient(*socketPath)
 	client.Timeout = 5 * time.Second
 	boundary := time.Unix(*startSeconds, 0)
 	time.Sleep(time.Until(boundary))
 	before, beforeErr := takeSample(client)
+	roundTrips.takePercentiles(map[string]float64{})
 	var errs []error
 	for _, phase := range definition.Phases {
 		boundary = boundary.Add(time.Duration(phase.DurationSeconds * float64(time.Second)))
@@ -40,6 +58,7 @@ func recordPhases(arguments []string) error {
 		after, afterErr := takeSample(client)
 		err := errors.Join(beforeErr, afterErr)
 		if err == nil && before.status.PID == after.status.PID {
+			roundTrips.takePercentiles(after.gauges)
 			err = json.NewEncoder(os.Stdout).Encode(record{after.status.Name, phase.Name, after.computeFigures(before)})
 		}
 		errs = append(errs, err)
@@ -102,12 +121,16 @@ func (s *sample) addUsage() error {
 	}
 	own, ownErr := process.Stat()
 	machine, machineErr := files.Stat()
+	disk, diskErr := process.IO()
 	total := machine.CPUTotal
 	s.counters["cores, process"] = own.CPUTime()
 	s.counters["cores, machine"] = total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ
 	s.counters["cores, steal"] = total.Steal
-	s.gauges["resident MiB"] = float64(own.ResidentMemory() >> 20)
-	return errors.Join(ownErr, machineErr)
+	s.counters["cores, idle"], s.counters["cores, iowait"] = total.Idle, total.Iowait
+	s.counters["cores, process user"] = float64(own.UTime) / clockTicksPerSecond
+	s.counters["disk MB/s written"] = float64(disk.WriteBytes) / 1e6
+	s.gauges["core count"], s.gauges["resident MiB"] = float64(len(machine.CPU)), float64(own.ResidentMemory()>>20)
+	return errors.Join(ownErr, machineErr, diskErr)
 }
 
 func requestJSON(client *http.Client, method, path string, answer any) error {

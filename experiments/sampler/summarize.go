@@ -12,9 +12,9 @@ import (
 	"text/tabwriter"
 )
 
-var roles = []string{"orderer", "filter", "executor"}
+var roles = []string{"orderer", "row0", "row1", "executor"}
 
-// summarizeRecords prints each figure's median and maximum over the nodes of each role.
+// summarizeRecords prints each figure's median, 90th percentile and maximum over the nodes of each role.
 func summarizeRecords(arguments []string) error {
 	flags := flag.NewFlagSet("summarize", flag.ExitOnError)
 	showsTraffic := flags.Bool("traffic", false, "also print the traffic by message type")
@@ -40,7 +40,7 @@ func summarizeRecords(arguments []string) error {
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	for _, phase := range phases {
-		_, _ = fmt.Fprintf(table, "\n%s (median / maximum)\t%s\n", phase, strings.Join(roles, "\t"))
+		_, _ = fmt.Fprintf(table, "\n%s (median / 90%% / maximum)\t%s\n", phase, strings.Join(roles, "\t"))
 		figures := map[string]float64{}
 		for _, next := range recordsByPhase[phase] {
 			maps.Copy(figures, next.Figures)
@@ -66,7 +66,7 @@ func formatRow(records []record, name string) string {
 		slices.Sort(values)
 		cell := ""
 		if len(values) > 0 {
-			cell = fmt.Sprintf("%.4g / %.4g", values[len(values)/2], values[len(values)-1])
+			cell = fmt.Sprintf("%.4g / %.4g / %.4g", values[len(values)/2], values[len(values)*9/10], values[len(values)-1])
 		}
 		cells = append(cells, cell)
 	}

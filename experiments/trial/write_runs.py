@@ -1,0 +1,83 @@
+#!/usr/bin/env python3
+"""Write the workloads of a trial on the full topology, or on some of its companies."""
+import argparse
+import json
+from pathlib import Path
+from typing import Any, NamedTuple
+
+WORKLOAD_DIRECTORY = Path(__file__).resolve().parents[2] / "workloads"
+Mix = list[dict[str, Any]]
+
+
+class Phase(NamedTuple):
+    name: str
+    duration_s: int
+    rate: int
+    mix: Mix
+
+
+def load_workload(name: str) -> dict[str, Any]:
+    return dict(json.loads((WORKLOAD_DIRECTORY / f"{name}.json").read_text()))
+
+
+def get_mix(workload_name: str, phase_name: str = "peak") -> Mix:
+    return list(next(phase["mix"] for phase in load_workload(workload_name)["phases"] if phase["name"] == phase_name))
+
+
+def list_runs() -> dict[str, list[Phase]]:
+    """The phases `traced`, `profiled` and `killed` have the effects that their names state. Overload comes last."""
+    mix = get_mix("pinegate")
+    writes_to_all = [entry for entry in mix if entry["collections"] == ["all"]]
+    start = [Phase("idle", 5, 90, mix), Phase("gap-warmup", 5, 10_000, mix), Phase("gap-settle", 15, 40_000, mix)]
+    return {
+        "targets": [
+            *start, Phase("peak", 15, 40_000, mix), Phase("traced", 4, 40_000, mix), Phase("killed", 15, 40_000, mix),
+            Phase("return", 15, 40_000, mix), Phase("dependency-reads", 10, 40_000, get_mix("dependency-reads")),
+            Phase("gap-reads", 5, 10_000, mix), Phase("high-rate", 12, 200_000, mix), Phase("gap-high-rate", 5, 10_000, mix),
+            Phase("only-all", 10, 50_000, writes_to_all),
+        ],
+        "wide": [
+            *start, Phase("profiled", 8, 40_000, mix),
+            *(Phase(name, 10, 40_000, get_mix("hot-records", name)) for name in ("uniform", "zipf", "hotspot")),
+            Phase("wide-transactions", 15, 40_000, get_mix("wide-transactions")),
+        ],
+    }
+
+
+def restrict_companies(workload: dict[str, Any], companies: list[str]) -> None:
+    """Keep the companies' private load, and one collection for each set of them. Shared load falls with their share of the members."""
+    member_share = len(companies) / len(workload["companies"])
+    kept: dict[frozenset[str], dict[str, Any]] = {}
+    for collection in workload["collections"]:
+        if collection["name"] == "all" or set(collection["members"]) <= set(companies) and len(collection["members"]) < len(companies):
+            members = [member for member in collection["members"] if member in companies]
+            kept[frozenset(members)] = collection | {"members": members}
+    names = {collection["name"] for collection in kept.values()}
+    for phase in workload["phases"]:
+        mix = []
+        for entry in phase["mix"]:
+            if collections := [name for name in entry["collections"] if name in names]:
+                share = len(collections) / len(entry["collections"]) if collections[0] in companies else member_share
+                mix.append(entry | {"collections": collections, "weight": entry["weight"] * share})
+        phase["rate"] = round(phase["rate"] * sum(entry["weight"] for entry in mix) / sum(entry["weight"] for entry in phase["mix"]))
+        phase["mix"] = mix
+    workload |= {"companies": companies, "collections": list(kept.values()), "clients": round(workload["clients"] * member_share)}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("--seed", type=int, required=True)
+    parser.add_argument("--companies", type=lambda text: text.split(","), help="keep only these, separated by commas")
+    arguments = parser.parse_args()
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    for name, phases in list_runs().items():
+        workload = load_workload("pinegate") | {"seed": arguments.seed, "phases": [phase._asdict() for phase in phases]}
+        if arguments.companies:
+            restrict_companies(workload, arguments.companies)
+        (arguments.output_directory / f"{name}.json").write_text(json.dumps(workload))
+        print(name, sum(phase.duration_s for phase in phases), "s")
+
+
+if __name__ == "__main__":
+    main()
