@@ -24,6 +24,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 ## Load
 
 - [Where the main job's time goes](where-time-goes.md)
+- [What the slowest certifications wait for](certification-tail.md)
 - [Block pacing](pacing.md)
 - [One block budget per cluster](block-budget.md)
 - [Admission by the age of unanswered work](admission.md)
