@@ -13,12 +13,9 @@ import (
 
 func main() {
 	err := errors.New("usage: sampler record FLAGS, sampler summarize [-traffic] FILE..., or sampler clusters FLAGS")
-	if len(os.Args) > 1 && os.Args[1] == "record" {
-		err = recordPhases(os.Args[2:])
-	} else if len(os.Args) > 1 && os.Args[1] == "summarize" {
-		err = summarizeRecords(os.Args[2:])
-	} else if len(os.Args) > 1 && os.Args[1] == "clusters" {
-		err = summarizeClusters(os.Args[2:])
+	commands := map[string]func(arguments []string) error{"record": recordPhases, "summarize": summarizeRecords, "clusters": summarizeClusters}
+	if len(os.Args) > 1 && commands[os.Args[1]] != nil {
+		err = commands[os.Args[1]](os.Args[2:])
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "sampler:", err)
