@@ -46,8 +46,6 @@ func (c *cluster) checkHandshakeQuorum() error {
 
 // dialWithQuorum returns a connection to the link's orderer once the cluster has its handshakeQuorum.
 func (l *link) dialWithQuorum(ctx context.Context) (connection, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
 	for _, other := range l.cluster.links {
 		other.requestConnection(time.Now())
 	}
@@ -55,6 +53,8 @@ func (l *link) dialWithQuorum(ctx context.Context) (connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
 	requiredCount := l.cluster.faultBound + 1
 	select {
 	case <-l.cluster.handshakes.addHandshake(l.bit, requiredCount):

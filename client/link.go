@@ -130,16 +130,21 @@ func (l *link) maintainConnection() {
 	backoff := timing.Backoff{Initial: minRedialDelay, Max: maxRedialDelay}
 	for ctx := l.engine.ctx; ctx.Err() == nil; {
 		startedAt := time.Now()
-		l.publishConnection(nil, l.serveConnection(ctx))
-		if time.Since(startedAt) > dialTimeout {
-			backoff.Reset()
+		current, err := l.dialWithQuorum(ctx)
+		// A slow handshake that fails shows a lack of CPU time, which an early redial would make worse.
+		isCongested := err != nil && !isConnectError(err) && time.Since(startedAt) > maxBusyRedialDelay
+		if err == nil {
+			if err = l.serveConnection(ctx, current); time.Since(startedAt) > dialTimeout {
+				backoff.Reset()
+			}
 		}
-		l.waitForRedial(ctx, addJitter(backoff.GetNextDelay()))
+		l.publishConnection(nil, err)
+		l.waitForRedial(ctx, addJitter(backoff.GetNextDelay()), isCongested)
 	}
 }
 
-// waitForRedial waits for delay, or less if transactions are pending.
-func (l *link) waitForRedial(ctx context.Context, delay time.Duration) {
+// waitForRedial waits for delay, or less if transactions are pending and isCongested is false.
+func (l *link) waitForRedial(ctx context.Context, delay time.Duration, isCongested bool) {
 	for ; delay > 0; delay -= maxBusyRedialDelay {
 		select {
 		case <-ctx.Done():
@@ -147,19 +152,15 @@ func (l *link) waitForRedial(ctx context.Context, delay time.Duration) {
 		case <-time.After(min(delay, maxBusyRedialDelay)):
 		}
 		for _, target := range l.engine.collections {
-			if size := &target.routes[l.cluster.id.Shard].size; size.pendingCount.Load()+size.exemptCount.Load() > 0 {
+			if size := &target.routes[l.cluster.id.Shard].size; !isCongested && size.pendingCount.Load()+size.exemptCount.Load() > 0 {
 				return
 			}
 		}
 	}
 }
 
-// serveConnection dials the orderer and dispatches its messages until an error occurs.
-func (l *link) serveConnection(ctx context.Context) error {
-	current, err := l.dialWithQuorum(ctx)
-	if err != nil {
-		return err
-	}
+// serveConnection dispatches the orderer's messages until an error occurs.
+func (l *link) serveConnection(ctx context.Context, current connection) error {
 	closeConnection := sync.OnceFunc(func() { _ = current.Close() })
 	defer closeConnection()
 	defer context.AfterFunc(ctx, closeConnection)()
