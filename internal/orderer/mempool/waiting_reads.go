@@ -30,6 +30,8 @@ const (
 type waitState struct {
 	// waitingSince is when a read was first blocked. The next two are the times of this leader's offers.
 	waitingSince, firstOfferedAt, lastOfferedAt time.Time
+	// isOfferedToAll means that the leader has sent the batch as overdue, which an honest one does to every voter.
+	isOfferedToAll bool
 }
 
 // getLagTimeout returns how long a read in a child of tip may wait for a lagging cluster, and still be ordered.
@@ -103,7 +105,7 @@ func (p *pool) offerWaitingReads() {
 	for _, e := range p.queue {
 		isWaiting := !e.blockedSince.IsZero() && !e.mayBeUploading && timing.GetRemaining(firstOfferDelay, e.waitingSince, now) == 0
 		if isWaiting && timing.GetRemaining(offerPeriod, e.lastOfferedAt, now) == 0 && len(due) < maxCount {
-			if due, e.lastOfferedAt = append(due, e), now; e.firstOfferedAt.IsZero() {
+			if due, e.lastOfferedAt, e.isOfferedToAll = append(due, e), now, true; e.firstOfferedAt.IsZero() {
 				e.firstOfferedAt = now
 			}
 		}
@@ -116,7 +118,8 @@ func (p *pool) offerWaitingReads() {
 }
 
 // renewDeferral runs for each overdue offer of e. A voter that dropped a waiting batch would forget when it arrived.
-func (p *pool) renewDeferral(e *entry) {
+func (p *pool) renewDeferral(e *entry, sender ledger.NodeID) {
+	e.isOfferedToAll = e.isOfferedToAll || sender == p.log.GetLeader()
 	tip, now := p.log.GetCommitted(), p.env.Now()
 	isWaiting := e.state == stateDeferred && len(e.Minimums) > 0 && tip.GetRules().MeasuresFreshnessAtArrival
 	if isWaiting && timing.GetRemaining(ledger.MaxReadWait, e.arrivedAt, now) > 0 {
@@ -124,8 +127,13 @@ func (p *pool) renewDeferral(e *entry) {
 	}
 }
 
-// resetWait runs at a new term. The previous one may have ended because too few voters held the batch.
+// resetWait runs at a new term. The previous one may have ended because too few voters accepted the fixed bounds of a read.
+// A read that is still blocked cannot have caused that, and keeps its bounds if the other voters hold its batch too.
 func (e *entry) resetWait() {
+	if e.isOfferedToAll && !e.blockedSince.IsZero() {
+		e.waitState = waitState{waitingSince: e.waitingSince}
+		return
+	}
 	e.waitState = waitState{}
 	for index := range e.reads {
 		e.reads[index].FreshHeights = nil
