@@ -70,6 +70,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [The executor's pipeline and compactions](executor-pipeline.md)
 - [An executor's serial path, its handoffs and its CPU time](executor-serial-path.md)
 - [Executor speed](executor-speed.md)
+- [A lagging executor copies recent blocks](lagging-executors.md)
 - [Large values are staged on their shards](staged-values.md)
 - [Contracts](contracts.md)
 - [Approving a contract together with its records](reviewed-approvals.md)

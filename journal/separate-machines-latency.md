@@ -144,7 +144,7 @@ A tenth of the records was no faster, and v0.2.0 had nearly twice the median tha
 two executors of the maker's shard 2 lost 0.9 cores or more, and only the maker's clients dropped any. In runs 1 and 3 only one did, and nothing was dropped.
 Run 1's outage fits this too: one executor of `distributor-c` already lagged by 11 s when another of its cluster was killed, and that company had 95% of the drops.
 It appears that nothing slows the blocks for a single lagging executor, so its cluster then cannot lose another without a delay.
-`TestKnownBugLaggingExecutorDelaysReceiptsAfterPeerCrash` reproduces that in the simulator: after 10 s of load on an executor that needs 3 ms per event, a receipt takes about 11 s.
+`TestLaggingExecutorAnswersSoonAfterPeerCrash`, which failed [until executors copied blocks](lagging-executors.md), reproduced that in the simulator: after 10 s of load on an executor that needs 3 ms per event, a receipt takes about 11 s.
 At 10 ms per event, none came within 5 minutes. The simulator's run queue has no bound, unlike a socket, and we have not examined whether a real executor would also stay behind.
 
 **Run 3 did not recover from `dependency-reads` until the load ended.** From that phase on, at 40,000 tx/s and with no node killed, `all` changed its leader six times in 7 s, and a

@@ -17,6 +17,7 @@
 //	storage_queue.go  signs, sends and then stores executed blocks, while later ones execute
 //	record.go         writes a block's versions and its record
 //
+// block_copier.go replaces the execution of blocks that the peers have long finished.
 // transfer.go connects package statesync, which copies state from peers and decides when a
 // started executor is ready. snapshots.go holds back a block that needs a snapshot's root or missing
 // history. maintenance.go runs the merges of the store, and pruning.go installs a base.

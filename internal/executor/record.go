@@ -134,12 +134,21 @@ func (r *blockRun) storeBlock(parent progress) error {
 	if err := w.checkReplayedDigest(header.Height, record.Digest); err != nil {
 		return err
 	}
-	r.stored = new(w.getProgress(record))
-	if record.Snapshots == nil {
-		r.stored.logCost, r.stored.schedule, r.stored.scheduleHeight = logCost, parent.schedule, parent.scheduleHeight
+	stored, err := w.writeBlock(record, writes, parent, logCost, r.StartsHorizonStep)
+	if r.stored = &stored; err == nil && w.directory.IsCheckpoint(header) {
+		r.newShares = append(r.newShares, w.releases.SignCheckpoint(record))
 	}
-	err = w.store.Update(uint64(w.collection.ID), func(batch *records.Batch) {
-		if r.StartsHorizonStep {
+	return err
+}
+
+// writeBlock writes the block after parent, through which the log has logCost, and syncs the store at a checkpoint.
+func (w *worker) writeBlock(record *release.Record, writes []byte, parent progress, logCost uint64, startsHorizonStep bool) (progress, error) {
+	header, stored := record.ParsedHeader, w.getProgress(record)
+	if record.Snapshots == nil {
+		stored.logCost, stored.schedule, stored.scheduleHeight = logCost, parent.schedule, parent.scheduleHeight
+	}
+	err := w.store.Update(uint64(w.collection.ID), func(batch *records.Batch) {
+		if startsHorizonStep {
 			batch.StartSegments()
 		}
 		w.addVersions(batch, header, writes)
@@ -147,13 +156,10 @@ func (r *blockRun) storeBlock(parent progress) error {
 		if record.Bundle != nil {
 			batch.PutBundle(header.Height, record.Bundle)
 		}
-		batch.PutProgress(r.stored.encode())
+		batch.PutProgress(stored.encode())
 	})
-	if err != nil || !w.directory.IsCheckpoint(header) {
-		return err
+	if err == nil && w.directory.IsCheckpoint(header) {
+		err = w.store.Sync(uint64(w.collection.ID))
 	}
-	if err = w.store.Sync(uint64(w.collection.ID)); err == nil {
-		r.newShares = append(r.newShares, w.releases.SignCheckpoint(record))
-	}
-	return err
+	return stored, err
 }

@@ -63,11 +63,15 @@ func (p *pipeline) getHistoryGap() *wire.HistoryGap {
 
 func (p *pipeline) hasWholeHistory() bool { return p.hasGenesis && p.getHistoryGap() == nil }
 
-// awaitsHistory reports whether the next block cannot execute yet. It precedes the installed snapshot only
-// after a crash between the installation and the end of its transfer.
+// awaitsHistory reports whether the next block cannot execute yet.
 func (p *pipeline) awaitsHistory() bool {
-	return p.executed.height < p.getHistoryGap().GetSnapshot().GetHeight() || p.precedesBase() || p.transfers.AwaitRevisionAfter(p.failedRevision) ||
-		p.run == nil && p.replica.AwaitSnapshotPace()
+	return p.precedesSnapshot() || p.transfers.AwaitRevisionAfter(p.failedRevision) || p.run == nil && p.replica.AwaitSnapshotPace()
+}
+
+// precedesSnapshot reports whether the next block precedes the installed snapshot or base. It precedes a snapshot only
+// after a crash between the installation and the end of its transfer.
+func (p *pipeline) precedesSnapshot() bool {
+	return p.executed.height < p.getHistoryGap().GetSnapshot().GetHeight() || p.precedesBase()
 }
 
 // isStorageWaiting reports whether the first unstored block waits, and no job works on it or on a later one.

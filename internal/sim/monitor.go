@@ -159,6 +159,8 @@ func (m *monitor) observeMessage(from, to ledger.NodeID, message *wire.Message) 
 			w.Counters["event/genesis transfer request"]++
 		} else if body.Executor.GetRecordPage() != nil {
 			w.Counters["event/state transfer page"]++
+		} else if blocks := body.Executor.GetRecentBlocks().GetBlocks(); len(blocks) > 0 {
+			w.Counters["event/recent block copied"] += len(blocks)
 		} else if body.Executor.GetSliceRequest() != nil {
 			w.Counters["event/slice request"]++
 		}

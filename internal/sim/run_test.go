@@ -9,6 +9,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/byzantine"
+	"pinegate.example/cordon/internal/sim/simnet"
 )
 
 const fixedSeedCount = 500
@@ -94,5 +95,26 @@ func TestSameSeedGivesSameEvents(t *testing.T) {
 			t.Errorf("seed %d has the event hash of the previous seed", seed)
 		}
 		previousHash = first.EventHash
+	}
+}
+
+// One executor of each cluster copies blocks, amid the seed's faults, upgrades and changes of members.
+func TestSeedsWithSlowExecutors(t *testing.T) {
+	require.SkipIfShort(t)
+	slowDownExecutors := func(w *World) {
+		w.Network.Schedule(0, func() {
+			for _, n := range w.ListNodes(func(n *Node) bool { return n.ID.Role() == ledger.RoleExecutor && n.ID.Index() == 1 }) {
+				n.Host.SetCPU(simnet.CPU{CoreCount: 4, WorkFactor: 1000})
+			}
+		})
+	}
+	copiedCount := 0
+	for result := range RunSeeds(t.Context(), 1, 24, runtime.GOMAXPROCS(0), Options{Prepare: slowDownExecutors}) {
+		if copiedCount += result.Counters["event/recent block copied"]; result.Err != nil {
+			t.Errorf("seed %d: %s\n%v", result.Seed, result.Topology, result.Err)
+		}
+	}
+	if t.Logf("%d blocks were copied", copiedCount); copiedCount == 0 {
+		t.Error("no block was copied")
 	}
 }

@@ -36,6 +36,8 @@ type ExecutorMessage struct {
 	//	*ExecutorMessage_HeightRequest
 	//	*ExecutorMessage_HeightReport
 	//	*ExecutorMessage_LinkCheck
+	//	*ExecutorMessage_RecentBlocksRequest
+	//	*ExecutorMessage_RecentBlocks
 	//	*ExecutorMessage_PartialValues
 	//	*ExecutorMessage_PartialRequest
 	Body          isExecutorMessage_Body `protobuf_oneof:"body"`
@@ -170,6 +172,24 @@ func (x *ExecutorMessage) GetLinkCheck() *LinkCheck {
 	return nil
 }
 
+func (x *ExecutorMessage) GetRecentBlocksRequest() *RecentBlocksRequest {
+	if x != nil {
+		if x, ok := x.Body.(*ExecutorMessage_RecentBlocksRequest); ok {
+			return x.RecentBlocksRequest
+		}
+	}
+	return nil
+}
+
+func (x *ExecutorMessage) GetRecentBlocks() *RecentBlocks {
+	if x != nil {
+		if x, ok := x.Body.(*ExecutorMessage_RecentBlocks); ok {
+			return x.RecentBlocks
+		}
+	}
+	return nil
+}
+
 func (x *ExecutorMessage) GetPartialValues() *PartialValues {
 	if x != nil {
 		if x, ok := x.Body.(*ExecutorMessage_PartialValues); ok {
@@ -235,6 +255,15 @@ type ExecutorMessage_LinkCheck struct {
 	LinkCheck *LinkCheck `protobuf:"bytes,10,opt,name=link_check,json=linkCheck,proto3,oneof"`
 }
 
+type ExecutorMessage_RecentBlocksRequest struct {
+	// From wire version 5, within a cluster.
+	RecentBlocksRequest *RecentBlocksRequest `protobuf:"bytes,30,opt,name=recent_blocks_request,json=recentBlocksRequest,proto3,oneof"`
+}
+
+type ExecutorMessage_RecentBlocks struct {
+	RecentBlocks *RecentBlocks `protobuf:"bytes,31,opt,name=recent_blocks,json=recentBlocks,proto3,oneof"`
+}
+
 type ExecutorMessage_PartialValues struct {
 	// Threshold decryption, within a cluster.
 	PartialValues *PartialValues `protobuf:"bytes,20,opt,name=partial_values,json=partialValues,proto3,oneof"`
@@ -263,6 +292,10 @@ func (*ExecutorMessage_HeightRequest) isExecutorMessage_Body() {}
 func (*ExecutorMessage_HeightReport) isExecutorMessage_Body() {}
 
 func (*ExecutorMessage_LinkCheck) isExecutorMessage_Body() {}
+
+func (*ExecutorMessage_RecentBlocksRequest) isExecutorMessage_Body() {}
+
+func (*ExecutorMessage_RecentBlocks) isExecutorMessage_Body() {}
 
 func (*ExecutorMessage_PartialValues) isExecutorMessage_Body() {}
 
@@ -1407,6 +1440,168 @@ func (x *RecordPage) GetPruned() bool {
 	return false
 }
 
+// RecentBlocksRequest asks for one page of stored blocks, in ascending order. No checkpoint needs to cover them.
+type RecentBlocksRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	FirstHeight uint64                 `protobuf:"varint,1,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
+	// If it is 0, the request is for the digests of a whole page.
+	BlockCount    uint32 `protobuf:"varint,2,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecentBlocksRequest) Reset() {
+	*x = RecentBlocksRequest{}
+	mi := &file_cordon_v1_executor_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecentBlocksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecentBlocksRequest) ProtoMessage() {}
+
+func (x *RecentBlocksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_executor_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecentBlocksRequest.ProtoReflect.Descriptor instead.
+func (*RecentBlocksRequest) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RecentBlocksRequest) GetFirstHeight() uint64 {
+	if x != nil {
+		return x.FirstHeight
+	}
+	return 0
+}
+
+func (x *RecentBlocksRequest) GetBlockCount() uint32 {
+	if x != nil {
+		return x.BlockCount
+	}
+	return 0
+}
+
+// RecentBlocks answers a RecentBlocksRequest with either list. That ends early at a block that the sender lacks.
+type RecentBlocks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 32 bytes for each block.
+	Digests       []byte         `protobuf:"bytes,1,opt,name=digests,proto3" json:"digests,omitempty"`
+	Blocks        []*RecentBlock `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecentBlocks) Reset() {
+	*x = RecentBlocks{}
+	mi := &file_cordon_v1_executor_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecentBlocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecentBlocks) ProtoMessage() {}
+
+func (x *RecentBlocks) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_executor_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecentBlocks.ProtoReflect.Descriptor instead.
+func (*RecentBlocks) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RecentBlocks) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *RecentBlocks) GetBlocks() []*RecentBlock {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+// RecentBlock is all that an executor stores when it executes a block.
+type RecentBlock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both are an encoded BlockRecord. The bundle has the fields that are stored apart from format 2 on.
+	Record        []byte `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	Bundle        []byte `protobuf:"bytes,2,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecentBlock) Reset() {
+	*x = RecentBlock{}
+	mi := &file_cordon_v1_executor_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecentBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecentBlock) ProtoMessage() {}
+
+func (x *RecentBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_executor_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecentBlock.ProtoReflect.Descriptor instead.
+func (*RecentBlock) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RecentBlock) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *RecentBlock) GetBundle() []byte {
+	if x != nil {
+		return x.Bundle
+	}
+	return nil
+}
+
 // PartRequest asks for part 0 of a genesis or a snapshot, its chunk list, or part 1+i, chunk i.
 type PartRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1421,7 +1616,7 @@ type PartRequest struct {
 
 func (x *PartRequest) Reset() {
 	*x = PartRequest{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[16]
+	mi := &file_cordon_v1_executor_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1628,7 @@ func (x *PartRequest) String() string {
 func (*PartRequest) ProtoMessage() {}
 
 func (x *PartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[16]
+	mi := &file_cordon_v1_executor_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1641,7 @@ func (x *PartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartRequest.ProtoReflect.Descriptor instead.
 func (*PartRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{16}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PartRequest) GetPart() uint32 {
@@ -1485,7 +1680,7 @@ type StatePart struct {
 
 func (x *StatePart) Reset() {
 	*x = StatePart{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[17]
+	mi := &file_cordon_v1_executor_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1692,7 @@ func (x *StatePart) String() string {
 func (*StatePart) ProtoMessage() {}
 
 func (x *StatePart) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[17]
+	mi := &file_cordon_v1_executor_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1705,7 @@ func (x *StatePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatePart.ProtoReflect.Descriptor instead.
 func (*StatePart) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{17}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StatePart) GetPart() uint32 {
@@ -1552,7 +1747,7 @@ var File_cordon_v1_executor_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_executor_proto_rawDesc = "" +
 	"\n" +
-	"\x18cordon/v1/executor.proto\x12\tcordon.v1\x1a\x16cordon/v1/ledger.proto\x1a\x18cordon/v1/snapshot.proto\x1a\x1bcordon/v1/transaction.proto\"\x97\x06\n" +
+	"\x18cordon/v1/executor.proto\x12\tcordon.v1\x1a\x16cordon/v1/ledger.proto\x1a\x18cordon/v1/snapshot.proto\x1a\x1bcordon/v1/transaction.proto\"\xad\a\n" +
 	"\x0fExecutorMessage\x12;\n" +
 	"\fslice_values\x18\x01 \x01(\v2\x16.cordon.v1.SliceValuesH\x00R\vsliceValues\x12>\n" +
 	"\rslice_request\x18\x02 \x01(\v2\x17.cordon.v1.SliceRequestH\x00R\fsliceRequest\x12K\n" +
@@ -1567,7 +1762,9 @@ const file_cordon_v1_executor_proto_rawDesc = "" +
 	"\rheight_report\x18\b \x01(\v2\x17.cordon.v1.HeightReportH\x00R\fheightReport\x125\n" +
 	"\n" +
 	"link_check\x18\n" +
-	" \x01(\v2\x14.cordon.v1.LinkCheckH\x00R\tlinkCheck\x12A\n" +
+	" \x01(\v2\x14.cordon.v1.LinkCheckH\x00R\tlinkCheck\x12T\n" +
+	"\x15recent_blocks_request\x18\x1e \x01(\v2\x1e.cordon.v1.RecentBlocksRequestH\x00R\x13recentBlocksRequest\x12>\n" +
+	"\rrecent_blocks\x18\x1f \x01(\v2\x17.cordon.v1.RecentBlocksH\x00R\frecentBlocks\x12A\n" +
 	"\x0epartial_values\x18\x14 \x01(\v2\x18.cordon.v1.PartialValuesH\x00R\rpartialValues\x12D\n" +
 	"\x0fpartial_request\x18\x15 \x01(\v2\x19.cordon.v1.PartialRequestH\x00R\x0epartialRequestB\x06\n" +
 	"\x04body\"\xa1\x01\n" +
@@ -1667,7 +1864,17 @@ const file_cordon_v1_executor_proto_rawDesc = "" +
 	"\n" +
 	"store_cost\x18\x04 \x01(\x04R\tstoreCost\x12\x16\n" +
 	"\x06pruned\x18\n" +
-	" \x01(\bR\x06pruned\"X\n" +
+	" \x01(\bR\x06pruned\"Y\n" +
+	"\x13RecentBlocksRequest\x12!\n" +
+	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1f\n" +
+	"\vblock_count\x18\x02 \x01(\rR\n" +
+	"blockCount\"X\n" +
+	"\fRecentBlocks\x12\x18\n" +
+	"\adigests\x18\x01 \x01(\fR\adigests\x12.\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x16.cordon.v1.RecentBlockR\x06blocks\"=\n" +
+	"\vRecentBlock\x12\x16\n" +
+	"\x06record\x18\x01 \x01(\fR\x06record\x12\x16\n" +
+	"\x06bundle\x18\x02 \x01(\fR\x06bundle\"X\n" +
 	"\vPartRequest\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1d\n" +
@@ -1693,29 +1900,32 @@ func file_cordon_v1_executor_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_executor_proto_rawDescData
 }
 
-var file_cordon_v1_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_cordon_v1_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_cordon_v1_executor_proto_goTypes = []any{
-	(*ExecutorMessage)(nil),  // 0: cordon.v1.ExecutorMessage
-	(*PartialValues)(nil),    // 1: cordon.v1.PartialValues
-	(*PartialRequest)(nil),   // 2: cordon.v1.PartialRequest
-	(*SliceValues)(nil),      // 3: cordon.v1.SliceValues
-	(*ValueList)(nil),        // 4: cordon.v1.ValueList
-	(*SliceRequest)(nil),     // 5: cordon.v1.SliceRequest
-	(*SliceProbeAnswer)(nil), // 6: cordon.v1.SliceProbeAnswer
-	(*BlockRecord)(nil),      // 7: cordon.v1.BlockRecord
-	(*StoredQueries)(nil),    // 8: cordon.v1.StoredQueries
-	(*RecordWrite)(nil),      // 9: cordon.v1.RecordWrite
-	(*ExecutorProgress)(nil), // 10: cordon.v1.ExecutorProgress
-	(*LinkCheck)(nil),        // 11: cordon.v1.LinkCheck
-	(*HeightRequest)(nil),    // 12: cordon.v1.HeightRequest
-	(*HeightReport)(nil),     // 13: cordon.v1.HeightReport
-	(*RecordRequest)(nil),    // 14: cordon.v1.RecordRequest
-	(*RecordPage)(nil),       // 15: cordon.v1.RecordPage
-	(*PartRequest)(nil),      // 16: cordon.v1.PartRequest
-	(*StatePart)(nil),        // 17: cordon.v1.StatePart
-	(*Value)(nil),            // 18: cordon.v1.Value
-	(*SnapshotSchedule)(nil), // 19: cordon.v1.SnapshotSchedule
-	(*StableCheckpoint)(nil), // 20: cordon.v1.StableCheckpoint
+	(*ExecutorMessage)(nil),     // 0: cordon.v1.ExecutorMessage
+	(*PartialValues)(nil),       // 1: cordon.v1.PartialValues
+	(*PartialRequest)(nil),      // 2: cordon.v1.PartialRequest
+	(*SliceValues)(nil),         // 3: cordon.v1.SliceValues
+	(*ValueList)(nil),           // 4: cordon.v1.ValueList
+	(*SliceRequest)(nil),        // 5: cordon.v1.SliceRequest
+	(*SliceProbeAnswer)(nil),    // 6: cordon.v1.SliceProbeAnswer
+	(*BlockRecord)(nil),         // 7: cordon.v1.BlockRecord
+	(*StoredQueries)(nil),       // 8: cordon.v1.StoredQueries
+	(*RecordWrite)(nil),         // 9: cordon.v1.RecordWrite
+	(*ExecutorProgress)(nil),    // 10: cordon.v1.ExecutorProgress
+	(*LinkCheck)(nil),           // 11: cordon.v1.LinkCheck
+	(*HeightRequest)(nil),       // 12: cordon.v1.HeightRequest
+	(*HeightReport)(nil),        // 13: cordon.v1.HeightReport
+	(*RecordRequest)(nil),       // 14: cordon.v1.RecordRequest
+	(*RecordPage)(nil),          // 15: cordon.v1.RecordPage
+	(*RecentBlocksRequest)(nil), // 16: cordon.v1.RecentBlocksRequest
+	(*RecentBlocks)(nil),        // 17: cordon.v1.RecentBlocks
+	(*RecentBlock)(nil),         // 18: cordon.v1.RecentBlock
+	(*PartRequest)(nil),         // 19: cordon.v1.PartRequest
+	(*StatePart)(nil),           // 20: cordon.v1.StatePart
+	(*Value)(nil),               // 21: cordon.v1.Value
+	(*SnapshotSchedule)(nil),    // 22: cordon.v1.SnapshotSchedule
+	(*StableCheckpoint)(nil),    // 23: cordon.v1.StableCheckpoint
 }
 var file_cordon_v1_executor_proto_depIdxs = []int32{
 	3,  // 0: cordon.v1.ExecutorMessage.slice_values:type_name -> cordon.v1.SliceValues
@@ -1723,24 +1933,27 @@ var file_cordon_v1_executor_proto_depIdxs = []int32{
 	6,  // 2: cordon.v1.ExecutorMessage.slice_probe_answer:type_name -> cordon.v1.SliceProbeAnswer
 	14, // 3: cordon.v1.ExecutorMessage.record_request:type_name -> cordon.v1.RecordRequest
 	15, // 4: cordon.v1.ExecutorMessage.record_page:type_name -> cordon.v1.RecordPage
-	16, // 5: cordon.v1.ExecutorMessage.part_request:type_name -> cordon.v1.PartRequest
-	17, // 6: cordon.v1.ExecutorMessage.state_part:type_name -> cordon.v1.StatePart
+	19, // 5: cordon.v1.ExecutorMessage.part_request:type_name -> cordon.v1.PartRequest
+	20, // 6: cordon.v1.ExecutorMessage.state_part:type_name -> cordon.v1.StatePart
 	12, // 7: cordon.v1.ExecutorMessage.height_request:type_name -> cordon.v1.HeightRequest
 	13, // 8: cordon.v1.ExecutorMessage.height_report:type_name -> cordon.v1.HeightReport
 	11, // 9: cordon.v1.ExecutorMessage.link_check:type_name -> cordon.v1.LinkCheck
-	1,  // 10: cordon.v1.ExecutorMessage.partial_values:type_name -> cordon.v1.PartialValues
-	2,  // 11: cordon.v1.ExecutorMessage.partial_request:type_name -> cordon.v1.PartialRequest
-	18, // 12: cordon.v1.ValueList.values:type_name -> cordon.v1.Value
-	9,  // 13: cordon.v1.BlockRecord.writes:type_name -> cordon.v1.RecordWrite
-	8,  // 14: cordon.v1.BlockRecord.queries:type_name -> cordon.v1.StoredQueries
-	19, // 15: cordon.v1.BlockRecord.snapshots:type_name -> cordon.v1.SnapshotSchedule
-	20, // 16: cordon.v1.HeightReport.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	14, // 17: cordon.v1.RecordPage.request:type_name -> cordon.v1.RecordRequest
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 10: cordon.v1.ExecutorMessage.recent_blocks_request:type_name -> cordon.v1.RecentBlocksRequest
+	17, // 11: cordon.v1.ExecutorMessage.recent_blocks:type_name -> cordon.v1.RecentBlocks
+	1,  // 12: cordon.v1.ExecutorMessage.partial_values:type_name -> cordon.v1.PartialValues
+	2,  // 13: cordon.v1.ExecutorMessage.partial_request:type_name -> cordon.v1.PartialRequest
+	21, // 14: cordon.v1.ValueList.values:type_name -> cordon.v1.Value
+	9,  // 15: cordon.v1.BlockRecord.writes:type_name -> cordon.v1.RecordWrite
+	8,  // 16: cordon.v1.BlockRecord.queries:type_name -> cordon.v1.StoredQueries
+	22, // 17: cordon.v1.BlockRecord.snapshots:type_name -> cordon.v1.SnapshotSchedule
+	23, // 18: cordon.v1.HeightReport.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	14, // 19: cordon.v1.RecordPage.request:type_name -> cordon.v1.RecordRequest
+	18, // 20: cordon.v1.RecentBlocks.blocks:type_name -> cordon.v1.RecentBlock
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_executor_proto_init() }
@@ -1762,6 +1975,8 @@ func file_cordon_v1_executor_proto_init() {
 		(*ExecutorMessage_HeightRequest)(nil),
 		(*ExecutorMessage_HeightReport)(nil),
 		(*ExecutorMessage_LinkCheck)(nil),
+		(*ExecutorMessage_RecentBlocksRequest)(nil),
+		(*ExecutorMessage_RecentBlocks)(nil),
 		(*ExecutorMessage_PartialValues)(nil),
 		(*ExecutorMessage_PartialRequest)(nil),
 	}
@@ -1771,7 +1986,7 @@ func file_cordon_v1_executor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_executor_proto_rawDesc), len(file_cordon_v1_executor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -104,6 +104,11 @@ func NewOutbox(
 // Start begins the streams.
 func (o *Outbox) Start() {
 	o.resumeSenders()
+	o.RestartStreams()
+}
+
+// RestartStreams asks each filter which release it needs next, and sends none until the answer.
+func (o *Outbox) RestartStreams() {
 	for _, link := range o.links {
 		link.sender.Restart()
 	}

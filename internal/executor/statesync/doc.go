@@ -4,6 +4,7 @@
 //	genesis.go    fetches a genesis
 //	catch_up.go   fetches a snapshot and the later block records, through a stable checkpoint
 //	oldest_origin.go  selects the base from which a transfer starts
+//	recent_blocks.go  fetches the blocks after the stable checkpoint, on which g+1 peers agree
 //	header.go     fetches the header of one certified block
 //	origin_search.go  finds an earlier base or the genesis to start from, if no peer has the certified base
 //	replacement.go  ends a slow transfer of records once a later snapshot is cheaper
@@ -18,7 +19,7 @@
 //
 // Invariants:
 //
-//   - Nothing that a peer sent is stored before it is verified against the descriptor or a stable checkpoint.
+//   - Nothing that a peer sent is stored before it is verified against the descriptor, a stable checkpoint or the digests of g+1 peers.
 //   - A node serves its peers with one job at a time, at a bounded rate.
 //   - The peers take turns, and so do the collections of each peer.
 package statesync

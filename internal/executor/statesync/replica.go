@@ -58,6 +58,8 @@ type Replica struct {
 	history   *historyFetcher
 	snapshots *snapshotRunner
 	readiness *Readiness
+	// storedHeight is the last block that the peers may copy with a RecentBlocksRequest.
+	storedHeight uint64
 
 	// isSearching is true once the running FetchState has started an originSearch.
 	isFetching, isSearching bool
@@ -89,7 +91,7 @@ func (s *Service) NewReplica(readiness *Readiness, isGenesisRoot func(records.Ge
 	r.snapshots = &snapshotRunner{scope: r.scope, pacer: newPacer(r.scope)}
 	r.retryTimer = s.env.NewTimer(func() { r.finishCatchUp(false) })
 	for _, peer := range s.peers {
-		r.readers = append(r.readers, peerReader{scope: r.scope, peer: peer})
+		r.readers = append(r.readers, peerReader{scope: r.scope, replica: r, peer: peer})
 	}
 	s.replicas = append(s.replicas, r)
 	return r

@@ -37,7 +37,8 @@ type answerFunc func() (answer *wire.ExecutorMessage, costBytes int, err error)
 // peerReader reads the answers to one peer in one collection.
 type peerReader struct {
 	scope
-	peer ledger.NodeID
+	replica *Replica
+	peer    ledger.NodeID
 	// slowChunk belongs to the job. A peer has only one request for a part among the jobs.
 	slowChunk slowChunk
 }
@@ -74,6 +75,11 @@ func (s *server) addRequest(reader *peerReader, message *wire.Message) {
 	if r := message.GetExecutor().GetRecordRequest(); r != nil {
 		request, storeCost := &wire.RecordRequest{Height: r.Height, Offset: r.Offset, LowestHeight: r.LowestHeight}, reader.measureStoreCost()
 		job.buildAnswer = func() (*wire.ExecutorMessage, int, error) { return reader.loadRecordPage(request, storeCost) }
+	} else if r := message.GetExecutor().GetRecentBlocksRequest(); r != nil {
+		firstHeight, blockCount, storedHeight := r.FirstHeight, int(r.BlockCount), reader.replica.storedHeight
+		job.buildAnswer = func() (*wire.ExecutorMessage, int, error) {
+			return reader.loadRecentBlocks(firstHeight, blockCount, storedHeight)
+		}
 	} else {
 		// The chunk of a snapshot can take many steps, for which block records must not wait.
 		priority = fetch.PriorityHistory

@@ -50,7 +50,9 @@ func (s *Service) HandleMessage(from ledger.NodeID, message *wire.Message) (isHa
 	if s.fetcher.HandleMessage(from, message) {
 		return true
 	}
-	if body := message.GetExecutor(); body.GetRecordRequest() == nil && body.GetPartRequest() == nil {
+	body := message.GetExecutor()
+	isRecentRequest := body.GetRecentBlocksRequest() != nil && s.env.GetWireVersion(from) >= wire.Version5
+	if body.GetRecordRequest() == nil && body.GetPartRequest() == nil && !isRecentRequest {
 		return false
 	}
 	for _, r := range s.replicas {

@@ -155,6 +155,12 @@ func installCorruptTransfer(n *Node) {
 		if fragments := message.GetExecutor().GetRecordPage().GetFragments(); len(fragments) > 0 {
 			data = drawElement(n.Random, fragments...)
 		}
+		if recent := message.GetExecutor().GetRecentBlocks(); len(recent.GetBlocks()) > 0 {
+			block := drawElement(n.Random, recent.Blocks...)
+			data = drawElement(n.Random, block.Record, block.Bundle)
+		} else if recent != nil && n.Random.IntN(2) == 0 {
+			data = recent.Digests
+		}
 		if len(data) > 0 {
 			n.RecordAct()
 			data[n.Random.IntN(len(data))] ^= 1
@@ -204,6 +210,9 @@ func installFalseRequests(n *Node) {
 			&wire.ExecutorMessage{Body: &wire.ExecutorMessage_SliceRequest{SliceRequest: slice}},
 			&wire.ExecutorMessage{Body: &wire.ExecutorMessage_PartRequest{PartRequest: &wire.PartRequest{
 				Part: uint32(drawNumber()), Height: drawElement(n.Random, 0, drawNumber()),
+			}}},
+			&wire.ExecutorMessage{Body: &wire.ExecutorMessage_RecentBlocksRequest{RecentBlocksRequest: &wire.RecentBlocksRequest{
+				FirstHeight: drawNumber(), BlockCount: uint32(drawNumber()),
 			}}},
 			&wire.ExecutorMessage{Body: &wire.ExecutorMessage_RecordRequest{RecordRequest: &wire.RecordRequest{
 				Height: drawNumber(), Offset: drawNumber(), LowestHeight: drawNumber(),

@@ -1,19 +1,16 @@
 package scenarios
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/sim/simnet"
 )
 
 // A reply needs two of three executors, so the orderers do not notice that the third falls behind.
-// See journal/separate-machines-latency.md#open-problems.
-func TestKnownBugLaggingExecutorDelaysReceiptsAfterPeerCrash(t *testing.T) {
+func TestLaggingExecutorAnswersSoonAfterPeerCrash(t *testing.T) {
 	t.Parallel()
 	const eventCost, maxLatency = 3 * time.Millisecond, 2 * time.Second
 	measureLatencyAfterCrash := func(loadDuration time.Duration) time.Duration {
@@ -35,11 +32,9 @@ func TestKnownBugLaggingExecutorDelaysReceiptsAfterPeerCrash(t *testing.T) {
 	if latency := measureLatencyAfterCrash(0); latency > maxLatency/2 {
 		t.Fatalf("the latency without an earlier load is %v, expected at most %v", latency, maxLatency/2)
 	}
-	var violation error
 	if latency := measureLatencyAfterCrash(10 * time.Second); latency > maxLatency {
-		violation = fmt.Errorf("the receipt took %v after the crash, expected at most %v", latency, maxLatency)
+		t.Fatalf("the receipt took %v after the crash, expected at most %v", latency, maxLatency)
 	}
-	require.ExpectFailure(t, violation, "the receipt took")
 }
 
 func TestLaggingExecutorIsNotReady(t *testing.T) {

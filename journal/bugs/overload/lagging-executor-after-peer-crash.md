@@ -23,4 +23,4 @@ cross the firewall as a covert channel, and a faulty one could throttle the comp
 
 **Cost.** None without a lag. A transfer that is slower than the log fetches one more block record every 2 s.
 
-**Tests.** `TestLaggingExecutorIsNotReady`, whose executor now needs 6 ms per event to lag at all. `TestKnownBugLaggingExecutorDelaysReceiptsAfterPeerCrash` shows the remaining wait.
+**Tests.** `TestLaggingExecutorIsNotReady`, whose executor now needs 6 ms per event to lag at all. An executor that can keep up with storing now [copies recent blocks](../../lagging-executors.md), which `TestLaggingExecutorAnswersSoonAfterPeerCrash` asserts.

@@ -1,0 +1,9 @@
+package main
+
+func init() {
+	const path = "internal/executor/statesync/recent_blocks.go"
+	mutations = append(mutations, []mutation{
+		{"Recent blocks: digests of g+1 peers", path, "findAgreedDigests(t.reports, len(t.peers)/2+1)", "findAgreedDigests(t.reports, len(t.peers)/2)"},
+		{"Recent blocks: content matches its digest", path, "!bytes.HasPrefix(digests[index*sha256.Size:], appendBlockDigest(nil, block))", "block == nil"},
+	}...)
+}
