@@ -1,0 +1,43 @@
+# A lagging executor copies recent blocks
+
+## Problem
+
+A release needs g+1 of 2g+1 executors, so the log runs at the pace of the faster ones. The slowest fell behind by up to 10 s before it started a state transfer, and that transfer
+could only reach the stable checkpoint, up to 16 MiB of log behind the tip. When a peer then crashed, receipts stopped until the slow executor had executed the rest.
+
+## Method
+
+One shard is offered 12,000 tx/s, on four cores of a busy machine. One executor has a core of its own, and is stopped for 16 ms of every 20. That suffices for about 7,500 tx/s.
+A peer is killed after 14 s. The variants alternated, and each figure is one run. The lag is the highest of the samples from the 10 s before the crash.
+
+| Option | Longest gap, ms | Lag, thousand transactions |
+|---|---|---|
+| v0.4.0 | 2,715; 1,306; 1,926 | 57; 47; 28 |
+| Checkpoints of 2 MiB, and a state transfer after 200 ms without decryption | 468; 404; 783 | 13; 12; 12 |
+| **Blocks on the digests of g+1 peers, after 200 ms** | **372; 303; 340; 951** | **6; 6; 4; 5** |
+
+The histories of the last three runs were checked, and passed. The gap of 951 ms came with the same small lag, so it has another cause: after the crash the shard is overloaded.
+
+## Decision
+
+Both options meet 1 s. The digests were chosen because they:
+
+- need no format, whereas the checkpoint interval is a validity rule, and a collection may stay in format 4 for good;
+- cost nothing while no executor lags, whereas eight times the checkpoints are eight times the syncs, threshold signatures and votes;
+- bound the lag in time. A bound in bytes is long in a collection with a light load, whose executor can lag because of another collection.
+
+An executor sends nothing new outward, so the firewall's channel gains no input.
+
+## What the first design lacked
+
+- **The block record is not enough.** A state transfer omits bundles and encapsulations, since a stable checkpoint covers them. Before that checkpoint, a peer that restarts needs help to decrypt
+  each block again, and a restarted filter needs g+1 shares of each release. With the third executor down, only the one that copied can supply those. The digest therefore covers the bundle too.
+  `TestCopiedBlocksServeRestartedPeerAndFilters` has that case.
+- **The state digest is the wrong one to compare.** It costs a salted hash for each value. The peers hash the stored bytes instead, and each record names its parent's state digest,
+  so the copier computes only that of a page's last block.
+- **An answer revealed a new message to an old peer.** The simulator's faulty executors sent the request over a link of an earlier version, and honest ones answered it. They now ignore it.
+
+## What remains
+
+An executor must be able to store the log's writes. One with 0.05 of a core under 220,000 writes a second cannot: it needed 39 s for the records of 777 blocks, which the log had added in 8 s.
+A put still waits for over 60 s after its peer's crash. Only pacing the log by the slowest executor would prevent that, which [lets a faulty one throttle the company](bugs/overload/lagging-executor-after-peer-crash.md).
