@@ -86,6 +86,7 @@ func RequireEquals(key string, value []byte) Operation {
 
 // RequireUnchangedSince refuses the transaction if key was written or deleted
 // after position, which is usually the Position of a Value read earlier.
+// An absent key counts as deleted at the earliest position that the collection's retention has kept, or later.
 // If the key's collection has not reached position, the transaction is refused with ReasonPositionNotReached,
 // or is not sent, with ErrPositionNotReached.
 func RequireUnchangedSince(key string, position uint64) Operation {

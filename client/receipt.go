@@ -110,6 +110,7 @@ type Value struct {
 	Exists bool
 	Data   []byte
 	// Position is that of the last write in the record's collection; zero for the initial state.
+	// That of an absent record is at least the earliest position that the collection's retention has kept.
 	Position uint64
 	// IsPurged is set by a query for a purge, and for each version before one. Exists is then false.
 	IsPurged bool

@@ -89,6 +89,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [A returning executor copies block records](returning-executors.md)
 - [Deleting old blocks at the orderers](log-retention.md)
 - [Deleting old versions at the executors, and erasure](version-retention.md)
+- [Deleted keys end with the retention](deleted-keys.md)
 - [The purge operation](purge-operation.md)
 - [Old disks and a member's false data: what can be fixed](old-disks-and-false-data.md)
 

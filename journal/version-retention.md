@@ -22,7 +22,7 @@ An executor kept every version and the genesis. Its disk and its rebuild time gr
 
 1. The retention is in every header. The earliest position is a function of the headers, stored as a versioned system record, so all shards of all members agree on it.
    A query through a dependent uses that record as of the vector's position.
-2. No result depends on whether the base is installed. Queries below the earliest position are refused before they read. A base keeps each key's position, its tombstone and the count
+2. No result depends on whether the base is installed. Queries below the earliest position are refused before they read. A base keeps each key's position and, before format 5, its tombstone and the count
    of older versions for which a scan is charged. Execution reduces an outcome at or below that position to the form that a base holds, before any budget counts it.
 3. A stable checkpoint certifies the base's root. An executor checks its own tables against that root like a peer's, before it deletes anything.
 4. An executor installs a base only when the collection and every dependent have a stable checkpoint, on every shard, after which they cannot read below it.

@@ -32,7 +32,7 @@ func (r *blockRun) scheduleSnapshots(record *release.Record, parent progress) (l
 			if record.Snapshots.Certified.GetBase() == nil {
 				genesisCost, err = w.store.EstimateGenesisCost(uint64(w.collection.ID))
 			}
-			snapshot.ScheduleBase(parameters, record.Snapshots, header, r.GetEarliest(), genesisCost)
+			snapshot.ScheduleBase(parameters, record.Snapshots, header, r.GetHorizon(), genesisCost)
 		}
 	}
 	return logCost, err

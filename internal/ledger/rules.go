@@ -217,6 +217,8 @@ type Rules struct {
 	ReleasesEmptyBundles bool
 	// HasSnapshots: blocks count towards the snapshot schedule.
 	HasSnapshots bool
+	// ExpiresTombstones: a move of the earliest position expires the tombstones through it, which bases then omit.
+	ExpiresTombstones bool
 	// HasSecretSaltSeeds: a record's salt seed depends on the collection's key, and on every submission that writes to it.
 	HasSecretSaltSeeds bool
 	// HidesUnreadablePositions: replies and query pages show only the dependency positions that the credential may read.

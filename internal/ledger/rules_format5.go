@@ -18,6 +18,7 @@ func buildFormat5Rules() Rules {
 	rules.QueriesContracts = true
 
 	// Block records and replies.
+	rules.ExpiresTombstones = true
 
 	return rules
 }

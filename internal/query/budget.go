@@ -25,6 +25,8 @@ const (
 	rowWork = 32
 	// seekWork is charged per move over an unknown number of versions.
 	seekWork = 768
+	// sampledTombstoneWork is charged per sampled tombstone, for the expired ones around it.
+	sampledTombstoneWork = 256
 	// maxSteppedVersions is how many versions of a key a scan steps over before it seeks. A snapshot counts as many.
 	maxSteppedVersions = 4
 	// summaryWork is charged per seek of a block summary, and blockLoadWork per block record, in addition to their sizes.

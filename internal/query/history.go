@@ -19,7 +19,7 @@ func (p *pageBuilder) answerHistory(key []byte) error {
 // readVersions returns rows without the key, which the client knows.
 func (p *pageBuilder) readVersions(key []byte, versions, summaries Iterator) error {
 	var summary blockSummary
-	for isValid := versions.Seek(key, p.position); isValid; isValid = versions.Next() {
+	for isValid := versions.Seek(key, p.position); isValid && !p.isExpiredTombstone(versions); isValid = versions.Next() {
 		_, position := versions.GetKey()
 		// The block of an earlier version is not retained. The client learns that from the refusal of the next page.
 		if p.truncateIfFull() || p.EarliestPosition > 0 && position <= p.EarliestPosition {

@@ -9,6 +9,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/kv"
+	"pinegate.example/cordon/internal/storage/snapshot"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -20,6 +21,7 @@ type Iterator interface {
 	FindPreviousKey(key []byte) []byte
 	GetKey() (key []byte, position uint64)
 	GetValue() (data []byte, exists bool)
+	IsDeleted() bool
 }
 
 // BlockChanges is what a stored block changed on a shard.
@@ -53,6 +55,8 @@ type Source struct {
 	Horizon uint64
 	// EarliestPosition is the lowest one at which records can be read. Only the changes after it are retained.
 	EarliestPosition uint64
+	// TombstoneExpiry is that of the horizon. Storage may or may not have the expired tombstones that are not sampled.
+	TombstoneExpiry snapshot.TombstoneExpiry
 	// LastPurgePosition is that of the shard's last purge through the horizon, or zero. LoadPurgePosition returns that of a key.
 	LastPurgePosition uint64
 	LoadPurgePosition func(key []byte) (uint64, error)
@@ -196,6 +200,9 @@ func (p *pageBuilder) answerGet(keys [][]byte) error {
 		if err != nil {
 			return err
 		}
+		if row.Kind == RowAbsent {
+			row.Position = max(row.Position, p.TombstoneExpiry.GetPosition())
+		}
 		p.addRow(p.hidePurgedVersion(key, &row), origin{})
 		p.page.StableSince = max(p.page.StableSince, row.Position)
 		p.work += seekWork
@@ -216,6 +223,8 @@ func (p *pageBuilder) answerScan(prefix, start []byte) error {
 			switch {
 			case newestPosition > p.Horizon:
 				isValid = iterator.Seek(key, p.Horizon)
+			case p.isUnsampledTombstone(iterator):
+				_, isValid = iterator.SkipKey(0)
 			case p.truncateIfFull():
 				p.page.ResumeKey = key
 				return
@@ -230,7 +239,8 @@ func (p *pageBuilder) answerScan(prefix, start []byte) error {
 // It steps over a few versions, and seeks past more.
 func (p *pageBuilder) scanKey(iterator Iterator, key []byte, position uint64) (isValid bool) {
 	p.work += rowWork + len(key)
-	for stepCount := 0; position > p.position; stepCount++ {
+	stepCount := 0
+	for ; position > p.position; stepCount++ {
 		if stepCount < maxSteppedVersions {
 			p.work, isValid = p.work+rowWork, iterator.Next()
 		} else {
@@ -241,12 +251,20 @@ func (p *pageBuilder) scanKey(iterator Iterator, key []byte, position uint64) (i
 		}
 		_, position = iterator.GetKey()
 	}
+	if p.isExpiredTombstone(iterator) {
+		// Without a step, this is the key's newest version, which the caller has found to be sampled.
+		if stepCount == 0 {
+			p.work += sampledTombstoneWork
+		}
+		_, isValid = iterator.SkipKey(0)
+		return isValid
+	}
 	p.page.StableSince = max(p.page.StableSince, position)
 	if data, exists := iterator.GetValue(); exists && !p.isPurged(key, position, true) {
 		p.addRow(&Row{Kind: RowRecord, Position: position, Key: key, Data: data}, origin{})
 		p.itemCount++
 	}
-	olderCount, isValid := iterator.SkipKey(maxSteppedVersions)
+	olderCount, isValid := p.skipOlderVersions(iterator, key, position)
 	p.work += olderCount * rowWork
 	if olderCount == maxSteppedVersions {
 		p.work += seekWork

@@ -26,7 +26,7 @@ func (p *pageBuilder) answerReverseScan(prefix, end []byte) error {
 	p.page.IsReversed = true
 	return p.Storage.IterateRecords(prefix, kv.GetPrefixEnd(prefix), func(iterator Iterator) {
 		for key := iterator.FindPreviousKey(end); len(key) > 0; key = iterator.FindPreviousKey(key) {
-			if !iterator.Seek(key, p.Horizon) || !isAtKey(iterator, key) {
+			if !iterator.Seek(key, p.Horizon) || !isAtKey(iterator, key) || p.isUnsampledTombstone(iterator) {
 				continue
 			}
 			if p.truncateIfFull() {

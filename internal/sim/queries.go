@@ -154,9 +154,11 @@ func (c *Client) startReader(target *ledger.Collection) {
 		visiblePosition = w.Random.Uint64N(visiblePosition + 1)
 		scope.Position = &visiblePosition
 	}
+	var actualRows []query.Row
 	start := func(kind string, reader query.Reader, readerScope *query.Scope, expectRows func(*collectionModel, uint64) []string) {
 		c.runReader(target, reader, nil, func(rows []query.Row) {
 			w.Counters["query/"+kind]++
+			actualRows = rows
 			w.queries.checks = append(w.queries.checks, func(model *queryModel) error {
 				position, m := *readerScope.Position, model.getCollection(source)
 				if actual, expected := m.formatRows(rows), expectRows(m, position); position < visiblePosition || !slices.Equal(actual, expected) {
@@ -172,14 +174,16 @@ func (c *Client) startReader(target *ledger.Collection) {
 	switch w.Random.IntN(4) {
 	case 0:
 		reader := query.NewGetReader(scope, keys)
-		start("get", reader, &reader.Scope, func(m *collectionModel, position uint64) []string { return m.expectGet(position, keys) })
+		start("get", reader, &reader.Scope, func(m *collectionModel, position uint64) []string { return m.expectGet(position, keys, actualRows) })
 	case 1:
 		reader := query.NewScanReader(scope, []byte(prefix), nil)
 		start("scan", reader, &reader.Scope, func(m *collectionModel, position uint64) []string { return m.expectScan(position, prefix) })
 	case 2:
 		key := drawElement(w.Random, keys)
 		reader := query.NewHistoryReader(scope, key, nil)
-		start("history", reader, &reader.Scope, func(m *collectionModel, position uint64) []string { return m.expectHistory(position, string(key)) })
+		start("history", reader, &reader.Scope, func(m *collectionModel, position uint64) []string {
+			return m.expectHistory(position, string(key), len(actualRows))
+		})
 	default:
 		// The feed's own queries take its collection to a later position, but not a dependency.
 		after := w.Random.Uint64N(visiblePosition/2 + 1)

@@ -28,6 +28,7 @@ type modelChange struct {
 // collectionModel derives answers from the clients' receipts and the committed headers, and from nothing that executors store.
 type collectionModel struct {
 	world   *World
+	id      ledger.CollectionID
 	changes []modelChange
 }
 
@@ -45,7 +46,7 @@ func (q *queryModel) getCollection(collection *ledger.Collection) *collectionMod
 	for index := range uint64(RecordCount) {
 		genesis.writes[workload.NewBalanceKey(index).String()] = []byte(strconv.Itoa(InitialBalance))
 	}
-	m := &collectionModel{w, []modelChange{genesis}}
+	m := &collectionModel{w, collection.ID, []modelChange{genesis}}
 	for _, t := range slices.Concat(w.transactions, w.queries.notes) {
 		if r := t.Receipt; t.Entry.Collection == collection.Name && r.Result.Verdict == wire.Verdict_VERDICT_APPLIED && !t.body.IsReadOnly() {
 			header := w.findHeader(collection, r.Position)
@@ -143,10 +144,20 @@ func (m *collectionModel) findLastWriters(position uint64) map[string]modelChang
 	return writers
 }
 
-func (m *collectionModel) expectGet(position uint64, keys [][]byte) (lines []string) {
+// mayHaveExpired reports whether a tombstone at position may have expired by the end of the run.
+func (m *collectionModel) mayHaveExpired(position uint64) bool {
+	tip := m.world.monitor.findChain(m.id).getTip()
+	return tip.GetRules().ExpiresTombstones && position < tip.GetLastPosition() && m.world.hasLeftRetention(m.id, position)
+}
+
+// expectGet accepts a later position in actualRows for an absent record, if tombstones may have expired through it.
+func (m *collectionModel) expectGet(position uint64, keys [][]byte, actualRows []query.Row) (lines []string) {
 	writers := m.findLastWriters(position)
-	for _, key := range keys {
-		writer := writers[string(key)]
+	for index, key := range keys {
+		writer, actualPosition := writers[string(key)], actualRows[index].Position
+		if writer.writes[string(key)] == nil && actualPosition > writer.position && actualPosition <= position && m.mayHaveExpired(actualPosition) {
+			writer.position = actualPosition
+		}
 		lines = append(lines, formatVersion(writer.position, string(key), writer.writes[string(key)]))
 	}
 	return lines
@@ -162,9 +173,14 @@ func (m *collectionModel) expectScan(position uint64, prefix string) (lines []st
 	return lines
 }
 
-func (m *collectionModel) expectHistory(position uint64, key string) (lines []string) {
+// expectHistory accepts an end after actualCount versions, if the next one is a tombstone that may have expired.
+func (m *collectionModel) expectHistory(position uint64, key string, actualCount int) (lines []string) {
 	for _, change := range slices.Backward(m.listChanges(position)) {
-		if value, isWritten := change.writes[key]; isWritten {
+		value, isWritten := change.writes[key]
+		if isWritten && value == nil && len(lines) == actualCount && m.mayHaveExpired(change.position) {
+			break
+		}
+		if isWritten {
 			lines = append(lines, formatVersion(change.position, "", value)+change.origin)
 		}
 	}

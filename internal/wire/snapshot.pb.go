@@ -686,12 +686,14 @@ func (x *LogRange) GetEnd() int64 {
 
 // BaseOrigin describes the checkpoint that scheduled a base. No read of this state or a later one goes below the base.
 type BaseOrigin struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	TimestampNs   int64                  `protobuf:"varint,2,opt,name=timestamp_ns,json=timestampNs,proto3" json:"timestamp_ns,omitempty"`
-	Height        uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Position    uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	TimestampNs int64                  `protobuf:"varint,2,opt,name=timestamp_ns,json=timestampNs,proto3" json:"timestamp_ns,omitempty"`
+	Height      uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	// That of the checkpoint's VersionHorizon. It selects the tombstones that the base omits.
+	TombstoneExpiry []*HorizonPoint `protobuf:"bytes,4,rep,name=tombstone_expiry,json=tombstoneExpiry,proto3" json:"tombstone_expiry,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BaseOrigin) Reset() {
@@ -745,15 +747,24 @@ func (x *BaseOrigin) GetHeight() uint64 {
 	return 0
 }
 
+func (x *BaseOrigin) GetTombstoneExpiry() []*HorizonPoint {
+	if x != nil {
+		return x.TombstoneExpiry
+	}
+	return nil
+}
+
 // VersionHorizon is the system record that says which positions can be read. It is equal on all shards of all members.
 type VersionHorizon struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent while every position can be read.
 	Earliest *HorizonPoint `protobuf:"bytes,1,opt,name=earliest,proto3" json:"earliest,omitempty"`
 	// The later values of earliest, oldest first.
-	Candidates    []*HorizonPoint `protobuf:"bytes,2,rep,name=candidates,proto3" json:"candidates,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Candidates []*HorizonPoint `protobuf:"bytes,2,rep,name=candidates,proto3" json:"candidates,omitempty"`
+	// The last few values that earliest has got since format 5, oldest first. The tombstones through the last one have expired.
+	TombstoneExpiry []*HorizonPoint `protobuf:"bytes,3,rep,name=tombstone_expiry,json=tombstoneExpiry,proto3" json:"tombstone_expiry,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *VersionHorizon) Reset() {
@@ -796,6 +807,13 @@ func (x *VersionHorizon) GetEarliest() *HorizonPoint {
 func (x *VersionHorizon) GetCandidates() []*HorizonPoint {
 	if x != nil {
 		return x.Candidates
+	}
+	return nil
+}
+
+func (x *VersionHorizon) GetTombstoneExpiry() []*HorizonPoint {
+	if x != nil {
+		return x.TombstoneExpiry
 	}
 	return nil
 }
@@ -922,17 +940,19 @@ const file_cordon_v1_snapshot_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\"2\n" +
 	"\bLogRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"c\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xa7\x01\n" +
 	"\n" +
 	"BaseOrigin\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12!\n" +
 	"\ftimestamp_ns\x18\x02 \x01(\x03R\vtimestampNs\x12\x16\n" +
-	"\x06height\x18\x03 \x01(\x04R\x06height\"~\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12B\n" +
+	"\x10tombstone_expiry\x18\x04 \x03(\v2\x17.cordon.v1.HorizonPointR\x0ftombstoneExpiry\"\xc2\x01\n" +
 	"\x0eVersionHorizon\x123\n" +
 	"\bearliest\x18\x01 \x01(\v2\x17.cordon.v1.HorizonPointR\bearliest\x127\n" +
 	"\n" +
 	"candidates\x18\x02 \x03(\v2\x17.cordon.v1.HorizonPointR\n" +
-	"candidates\"b\n" +
+	"candidates\x12B\n" +
+	"\x10tombstone_expiry\x18\x03 \x03(\v2\x17.cordon.v1.HorizonPointR\x0ftombstoneExpiry\"b\n" +
 	"\fHorizonPoint\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1e\n" +
@@ -979,13 +999,15 @@ var file_cordon_v1_snapshot_proto_depIdxs = []int32{
 	7,  // 10: cordon.v1.HistoryGap.snapshot_end:type_name -> cordon.v1.ChainPoint
 	7,  // 11: cordon.v1.BlockRange.base:type_name -> cordon.v1.ChainPoint
 	7,  // 12: cordon.v1.BlockRange.last:type_name -> cordon.v1.ChainPoint
-	11, // 13: cordon.v1.VersionHorizon.earliest:type_name -> cordon.v1.HorizonPoint
-	11, // 14: cordon.v1.VersionHorizon.candidates:type_name -> cordon.v1.HorizonPoint
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	11, // 13: cordon.v1.BaseOrigin.tombstone_expiry:type_name -> cordon.v1.HorizonPoint
+	11, // 14: cordon.v1.VersionHorizon.earliest:type_name -> cordon.v1.HorizonPoint
+	11, // 15: cordon.v1.VersionHorizon.candidates:type_name -> cordon.v1.HorizonPoint
+	11, // 16: cordon.v1.VersionHorizon.tombstone_expiry:type_name -> cordon.v1.HorizonPoint
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_snapshot_proto_init() }

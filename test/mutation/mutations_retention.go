@@ -7,5 +7,10 @@ func init() {
 		{"Retention: every member", table, "min(horizon, t.GetMemberHeight(seat))", "max(horizon, t.GetMemberHeight(seat))"},
 		{"Retention: an honest partner", table, "seat, t.parameters.OrdererFaults+1,", "seat, 1,"},
 		{"Retention: an honest horizon", table, "cluster, t.parameters.OrdererFaults+1,", "cluster, 1,"},
+
+		disable("Tombstones: an absent key counts as deleted at the earliest position", "internal/executor/apply/tombstone_expiry.go", "value.Position < expiry.GetPosition()"),
+		{"Tombstones: a read ignores the versions that a base omits", "internal/storage/records/expired_tombstones.go", ".IsExpired(position)", ".IsExpired(position) && false"},
+		{"Tombstones: a read waits if the base omits too many", "internal/storage/records/expired_tombstones.go", "> expiry.GetPosition()", "> expiry.GetPosition() && false"},
+		{"Tombstones: an export omits the expired ones", "internal/executor/export/export.go", "records.IsDeletionDigest(record) &&", "false &&"},
 	}...)
 }

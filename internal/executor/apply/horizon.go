@@ -8,6 +8,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/storage/snapshot"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -30,6 +31,9 @@ func (l Loader) LoadHorizon(position uint64) (*wire.VersionHorizon, error) {
 // GetEarliest returns the earliest block whose end can be read, or nil if there is no limit. It changes when the run completes.
 func (r *Run) GetEarliest() *wire.HorizonPoint { return r.horizon.GetEarliest() }
 
+// GetHorizon returns the read-only horizon after a completed run, or nil if the collection has never had a retention.
+func (r *Run) GetHorizon() *wire.VersionHorizon { return r.horizon }
+
 // advanceHorizon ends a block. An empty one has no position at which to write.
 func (r *Run) advanceHorizon() {
 	header, horizon := r.Block.Header, r.horizon
@@ -40,6 +44,9 @@ func (r *Run) advanceHorizon() {
 	isChanged := false
 	for len(horizon.Candidates) > 0 && nowNs-horizon.Candidates[0].LogTimeNs >= retentionNs {
 		horizon.Earliest, horizon.Candidates, isChanged = horizon.Candidates[0], horizon.Candidates[1:], true
+	}
+	if isChanged && r.environment.Rules.ExpiresTombstones {
+		horizon.TombstoneExpiry = snapshot.TombstoneExpiry(horizon.TombstoneExpiry).AddPoint(horizon.Earliest)
 	}
 	isDue := isStepDue(horizon, retentionNs, nowNs)
 	// The first retained header must be self-contained, since later vectors refer to it.

@@ -5,6 +5,7 @@ import (
 	"pinegate.example/cordon/internal/executor/plan"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/storage/snapshot"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -42,8 +43,9 @@ type Snapshot struct {
 	logSeconds         uint64
 	unexpiredPositions map[string]uint64
 	isExecuted         bool
-	// earliestPosition is that of the horizon before the block.
+	// earliestPosition and tombstoneExpiry are those of the horizon before the block.
 	earliestPosition uint64
+	tombstoneExpiry  snapshot.TombstoneExpiry
 	// joinPosition is that of the last join block. The values that were staged before it are absent, since no export has them.
 	joinPosition uint64
 	// readBytes, if set, is increased by the size of each value that is read.
@@ -73,6 +75,7 @@ func (l Loader) LoadEncodedValues(list plan.LoadList, isRequested []bool, state 
 		return nil, 0, err
 	}
 	state.isExecuted, state.readBytes, state.earliestPosition = true, &readBytes, horizon.Earliest.GetPosition()
+	state.tombstoneExpiry = horizon.TombstoneExpiry
 	values, err := l.loadValues(list, state)
 	// The blocks through the checkpoint that scheduled the base may have loaded records that the base has reduced or omitted.
 	// An installation can overlap the reads, so this check follows them.
@@ -208,7 +211,7 @@ func (l Loader) loadBatch(keys []plan.Key, values []*wire.Value, state Snapshot)
 	}
 	state.pruneExpiring(keys, values)
 	state.hideExpired(keys, values)
-	return nil
+	return l.raiseAbsentPositions(keys, values, state)
 }
 
 func countWrittenRecords(stored []records.Value) (count int) {

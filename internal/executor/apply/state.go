@@ -139,7 +139,7 @@ func (s *State) RunShardSection(planned *plan.Block, unstored []*Run) (*Run, err
 		if r.horizon, err = r.loader.LoadHorizon(parent.Position); err != nil {
 			return nil, err
 		}
-		parent.earliestPosition = r.GetEarliest().GetPosition()
+		parent.earliestPosition, parent.tombstoneExpiry = r.GetEarliest().GetPosition(), r.horizon.TombstoneExpiry
 	}
 	err = r.executeShardSection(parent)
 	if err == nil {

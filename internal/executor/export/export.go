@@ -13,6 +13,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/storage/snapshot"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -120,6 +121,7 @@ func VisitRecords(store *records.Store, collection *ledger.Collection, joinBlock
 		isExpiring := record.Namespace == records.NamespaceExpiring
 		switch {
 		case record.Namespace == records.NamespaceSystem && isUnusedSource(record.Key),
+			records.IsDeletionDigest(record) && snapshot.TombstoneExpiry(horizon.TombstoneExpiry).IsExpired(record.Position),
 			isExpiring && (plan.IsStagedKey(record.Key) || apply.IsVectorKey(record.Key) || records.IsExpired(record.Value, joinBlock.GetLogSeconds())):
 			return nil
 		case isExpiring && plan.IsOutcomeKey(record.Key):

@@ -84,6 +84,9 @@ func (b *Builder) answerQueries(header *ledger.Header, queries []*apply.Answer) 
 				return err
 			}
 		}
+		if storage.namespace == records.NamespaceUser {
+			source.TombstoneExpiry = storage.horizon.TombstoneExpiry
+		}
 		for _, later := range storage.collection.LaterMembers {
 			if source.AddedMemberNames == nil {
 				source.AddedMemberNames = map[uint32]string{}
@@ -95,6 +98,9 @@ func (b *Builder) answerQueries(header *ledger.Header, queries []*apply.Answer) 
 			source.FilterVector = a.Transaction.Opened.NewVectorFilter(storage.collection).FilterVector
 		}
 		a.Result, err = budget.SelectBudget(request, reserve).Answer(request, source)
+		if err == nil {
+			err = b.Store.CheckTombstoneExpiry(uint64(storage.collection.ID), storage.horizon.TombstoneExpiry)
+		}
 		switch {
 		case errors.Is(err, apply.ErrOutsideScope):
 			// The verdict tells this from an invalid credential, which says nothing about the idempotency key.

@@ -20,6 +20,11 @@ func buildDeletionKey(key []byte) []byte {
 	return append([]byte{deletionTag}, digest[:]...)
 }
 
+// IsDeletionDigest reports whether record, of an export, stands for a deleted user record.
+func IsDeletionDigest(record GenesisRecord) bool {
+	return record.Namespace == NamespaceSystem && len(record.Key) == 1+sha256.Size && record.Key[0] == deletionTag
+}
+
 // UseDeletionDigests must precede the reads of a collection whose genesis is an export.
 func (s *Store) UseDeletionDigests(collection uint64) error {
 	c, err := s.getCollection(collection)

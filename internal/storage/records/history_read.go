@@ -116,7 +116,7 @@ func (r *reader) completeLookups(lookups []*lookup, maxPosition uint64) error {
 		if err != nil {
 			return err
 		}
-		if isReplaced {
+		if isReplaced || r.view.isOmittedByBase(l.key, l.version.position) {
 			l.version = indexedVersion{}
 		}
 	}
@@ -145,6 +145,8 @@ type gapIterators struct {
 	// merged is one of the iterator's sources, and lookup serves completeRead.
 	merged, lookup snapshotIterator
 	key            []byte
+	// omitted is the result of hideOmittedVersion.
+	omitted kv.Entry
 }
 
 // mergeSources makes v iterate over sources and the installed snapshot of current.

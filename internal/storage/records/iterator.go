@@ -95,7 +95,9 @@ func (v *view) listSourcesOfKey(key []byte) (sources []table.Iterator, err error
 }
 
 func (v *VersionIterator) finishMove(entry *kv.Entry) bool {
-	v.entry = entry
+	if v.entry = entry; v.gap != nil {
+		v.entry = v.gap.hideOmittedVersion(entry)
+	}
 	return v.err == nil && v.isInRange(entry)
 }
 

@@ -97,6 +97,10 @@ func (s *chunkScanner) addVersion(v *VersionIterator, entry *snapshot.Entry) (is
 	if expirySeconds, found := findExpiry(v.entry); found && expirySeconds < s.snapshot.LogSeconds || v.isReplacedInGap(s.snapshot.Position) {
 		return v.NextKey()
 	}
+	isUserRecord, expiry := Namespace(v.entry.Key[0]) == NamespaceUser, getTombstoneExpiry(s.snapshot)
+	if isUserRecord && v.IsDeleted() && expiry.IsExpired(v.entry.Version) && !expiry.IsSampled(v.entry.Key[1:], v.entry.Version) {
+		return v.NextKey()
+	}
 	entry.Key, entry.Position = append(entry.Key[:0], v.entry.Key...), v.entry.Version
 	pointer, isPointer := findPointer(v.entry.Value)
 	switch {
@@ -114,12 +118,12 @@ func (s *chunkScanner) addVersion(v *VersionIterator, entry *snapshot.Entry) (is
 		entry.Data, entry.IsDeleted, v.err = append(entry.Data[:0], data...), !exists, err
 	}
 	switch {
-	case Namespace(entry.Key[0]) == NamespaceUser:
+	case isUserRecord && len(expiry) == 0:
 		entry.OmittedCount, isValid = v.SkipKey(snapshot.MaxOmittedCount)
-	case string(entry.Key[1:]) == CumulativeKey:
+	case !isUserRecord && string(entry.Key[1:]) == CumulativeKey:
 		entry.OmittedCount, isValid = 0, v.Next()
 	default:
-		// Executors drop expired versions at different times, so they could not agree on the true count.
+		// Executors drop expired versions and tombstones at different times, so they could not agree on the true count.
 		entry.OmittedCount, isValid = 1, v.NextKey()
 	}
 	s.encoder.AddEntry(entry)

@@ -3,6 +3,7 @@
 //
 //	schedule.go  decides at which checkpoints a snapshot is taken and certified
 //	chunk.go     encodes entries, ends chunks and computes the root
+//	tombstones.go  decides which deleted keys a base omits
 //
 // Invariants:
 //

@@ -96,13 +96,14 @@ func NeedsBase(schedule *wire.SnapshotSchedule, earliest *wire.HorizonPoint) boo
 	return earliest.GetHeight() > schedule.Certified.GetHeight() && schedule.Pending.GetBase() == nil
 }
 
-// ScheduleBase makes the base at earliest the pending snapshot of the checkpoint with header. genesisCost
+// ScheduleBase makes the base at the earliest position of horizon the pending snapshot of the checkpoint with header. genesisCost
 // estimates the genesis, and is zero once a base includes that.
-func ScheduleBase(parameters ledger.Parameters, schedule *wire.SnapshotSchedule, header *ledger.Header, earliest *wire.HorizonPoint, genesisCost uint64) {
+func ScheduleBase(parameters ledger.Parameters, schedule *wire.SnapshotSchedule, header *ledger.Header, horizon *wire.VersionHorizon, genesisCost uint64) {
+	earliest := horizon.Earliest
 	schedule.Pending = &wire.Snapshot{
 		Height: earliest.Height, Position: earliest.Position, LogSeconds: header.GetLogSeconds(),
 		LogCost: schedule.LogCost, ChunkCost: ComputeChunkCost(parameters),
-		Base: &wire.BaseOrigin{Height: header.Height, Position: header.GetLastPosition(), TimestampNs: header.TimestampNs},
+		Base: &wire.BaseOrigin{Height: header.Height, Position: header.GetLastPosition(), TimestampNs: header.TimestampNs, TombstoneExpiry: horizon.TombstoneExpiry},
 	}
 	addedCost := schedule.LogCost - schedule.Certified.GetLogCost()
 	schedule.DueLogCost = schedule.LogCost + (genesisCost+schedule.Certified.GetCost()+addedCost)/ScanFactor

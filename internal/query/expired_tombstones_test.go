@@ -1,0 +1,150 @@
+package query_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"pinegate.example/cordon/internal/query"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/storage/kv/memorykv"
+	"pinegate.example/cordon/internal/storage/records"
+	"pinegate.example/cordon/internal/storage/snapshot"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// newLedgerWithGenesis has small memtables, so that the removal of a base's versions from the index takes many steps.
+func newLedgerWithGenesis(t *testing.T, keyCount int) *testLedger {
+	l := newTestLedger(t, 1)
+	l.shards[0].store = records.NewStoreWithLimits(memorykv.New(), records.Limits{MemtableBytes: 256 << 10, TableCacheBytes: 1 << 20, VersionCacheBytes: 1 << 20})
+	var genesis []records.GenesisRecord
+	for index := range keyCount {
+		genesis = append(genesis, records.GenesisRecord{Key: fmt.Appendf(nil, "job/%05d", 3*index), Value: []byte("imported")})
+	}
+	require.Value(l.shards[0].store.InstallGenesisRecords(collectionID, genesis))
+	return l
+}
+
+func (l *testLedger) computeBase(expiry snapshot.TombstoneExpiry) (computed *wire.Snapshot) {
+	store, point := l.shards[0].store, expiry[len(expiry)-1]
+	require.NoError(l.t, store.Sync(collectionID))
+	builder := require.Value(store.NewSnapshotBuilder(collectionID, &wire.Snapshot{
+		Height: point.Height, Position: point.Position, ChunkCost: 4 << 10, Base: &wire.BaseOrigin{TombstoneExpiry: expiry},
+	}))
+	for computed == nil {
+		computed = require.Value(builder.RunStep())
+	}
+	return computed
+}
+
+func (l *testLedger) installBase(base *wire.Snapshot) {
+	installer := require.Value(l.shards[0].store.NewBaseInstaller(collectionID, base))
+	for isInstalled := false; !isInstalled; {
+		isInstalled = require.Value(installer.RunStep())
+	}
+}
+
+// answerWithExpiry returns the page of request, and the page of a second copy, whose size depends on the work of the first.
+func (l *testLedger) answerWithExpiry(request *wire.Query, expiry snapshot.TombstoneExpiry, queryCount int) (first, second *wire.QueryPage) {
+	budget, pages := query.NewBudget(queryCount), [2]wire.QueryPage{}
+	for index := range pages {
+		result := require.Value(budget.Answer(request, query.Source{
+			Storage: l.shards[0], Horizon: l.position, HasReverseScans: true, EarliestPosition: expiry.GetPosition(), TombstoneExpiry: expiry,
+		}))
+		require.NoError(l.t, pages[index].UnmarshalVT(result.Values[0].Data))
+	}
+	return &pages[0], &pages[1]
+}
+
+func drawQuery(random *rand.Rand, keyCount int, firstPosition, lastPosition uint64) *wire.Query {
+	key := fmt.Appendf(nil, "job/%05d", random.IntN(keyCount))
+	request := &wire.Query{Position: new(firstPosition + random.Uint64N(lastPosition-firstPosition+1))}
+	switch kind := random.IntN(4); kind {
+	case 0:
+		request.Kind = &wire.Query_Get{Get: &wire.GetQuery{Keys: [][]byte{key}}}
+	case 1:
+		request.Kind = &wire.Query_History{History: &wire.HistoryQuery{Key: key}}
+	default:
+		request.Kind = &wire.Query_Scan{Scan: &wire.ScanQuery{Prefix: []byte("job/"), Start: key}}
+		request.GetScan().ProtoReflect().SetUnknown(wire.Encode(&wire.ScanOrder{IsReversed: kind == 2}))
+	}
+	return request
+}
+
+func TestPagesAndBasesDoNotDependOnInstalledBase(t *testing.T) {
+	const keyCount = 3000
+	random := rand.New(rand.NewPCG(1, 2))
+	// The second ledger installs each base, and the third every other one.
+	ledgers := []*testLedger{newLedgerWithGenesis(t, keyCount/3), newLedgerWithGenesis(t, keyCount/3), newLedgerWithGenesis(t, keyCount/3)}
+	reference := ledgers[0]
+	addBlocks := func() {
+		for range 10 {
+			writes, firstIndex := map[string][]byte{}, random.IntN(keyCount)
+			for range 600 {
+				key := fmt.Sprintf("job/%05d", (firstIndex+random.IntN(400))%keyCount)
+				if writes[key] = nil; random.IntN(8) == 0 {
+					writes[key] = make([]byte, 1+random.IntN(50))
+				}
+			}
+			for _, l := range ledgers {
+				l.addBlock(transaction{writes: writes})
+			}
+		}
+	}
+	var expiry snapshot.TombstoneExpiry
+	comparePages := func(l *testLedger, queryCount int) {
+		for range queryCount {
+			request := drawQuery(random, keyCount, expiry.GetPosition()+1, l.position)
+			expected, expectedSecond := reference.answerWithExpiry(request, expiry, 64)
+			if actual, second := l.answerWithExpiry(request, expiry, 64); !bytes.Equal(wire.Encode(actual), wire.Encode(expected)) || !bytes.Equal(wire.Encode(second), wire.Encode(expectedSecond)) {
+				t.Fatalf("with a base, %v returned\n%v\nexpected\n%v", request, actual, expected)
+			}
+		}
+	}
+	addBlocks()
+	for step := range 6 {
+		expiry = expiry.AddPoint(&wire.HorizonPoint{Height: reference.height, Position: reference.position, LogTimeNs: random.Int64()})
+		addBlocks()
+		expected := reference.computeBase(expiry)
+		for index, l := range ledgers[1:] {
+			comparePages(l, 50)
+			if base := l.computeBase(expiry); !bytes.Equal(base.Root, expected.Root) {
+				t.Fatalf("base %d has another root on ledger %d", step, index+1)
+			} else if index == 0 || step%2 == 0 {
+				l.installBase(base)
+			}
+			for store := l.shards[0].store; store.NeedsMaintenance(); require.NoError(t, store.Maintain()) {
+				comparePages(l, 2)
+			}
+			comparePages(l, 50)
+		}
+	}
+}
+
+func TestDeletedKeysLeaveScansAndBases(t *testing.T) {
+	const keyCount = 40_000
+	l, writes := newLedgerWithGenesis(t, 0), map[string][]byte{"job/open": []byte("open")}
+	for index := range keyCount {
+		writes[fmt.Sprintf("job/%05d", index)] = nil
+	}
+	l.addBlock(transaction{writes: writes})
+	var expiry snapshot.TombstoneExpiry
+	for step, maxKeptCount := range []int{keyCount / 48, keyCount / 1500, 0} {
+		expiry = expiry.AddPoint(&wire.HorizonPoint{Height: l.height, Position: l.position, LogTimeNs: int64(step)})
+		l.addBlock(transaction{})
+		scan := &wire.Query{Kind: &wire.Query_Scan{Scan: &wire.ScanQuery{Prefix: []byte("job/")}}}
+		if page, _ := l.answerWithExpiry(scan, expiry, 2); page.RowCount != 1 {
+			t.Errorf("after move %d the first page has %d rows, expected 1", step, page.RowCount)
+		}
+		// Without the base, a page must still end after a bounded number of tombstones.
+		if page, _ := l.answerWithExpiry(scan, expiry, 128); step == 0 && (!page.IsTruncated || string(page.ResumeKey) > "job/04000") {
+			t.Errorf("a small page ended at %q, expected a key before job/04000", page.ResumeKey)
+		}
+		base := l.computeBase(expiry)
+		if keptCount := int(base.Cost)/(32+len("job/00000")) - 1; keptCount > maxKeptCount {
+			t.Errorf("base %d keeps %d tombstones, expected at most %d", step, keptCount, maxKeptCount)
+		}
+		l.installBase(base)
+	}
+}
