@@ -42,7 +42,7 @@ func TestLoneSuspicionBypassesRelayForOneBlock(t *testing.T) {
 	for !voter.Speeds.IsSlow(relay) {
 		voter.Speeds.AddRound(func(peer ledger.NodeID) time.Duration {
 			return map[ledger.NodeID]time.Duration{relay: time.Second}[peer]
-		})
+		}, func(ledger.NodeID) bool { return false })
 	}
 	directCount := 0
 	w.OnSend = func(_ *simnet.Host, to ledger.NodeID, message *wire.Message) {

@@ -25,12 +25,15 @@ const (
 
 // SpeedTable compares the round trips to the other nodes of one cluster.
 //
-// Its reference is the slowest peer that remains without the faultBound slowest ones. At most faultBound peers
-// are therefore above it, and a faulty peer cannot bring it below every honest peer's round trip.
+// Its reference is the slowest connected peer that remains without the faultBound slowest ones. At most faultBound connected
+// peers are therefore above it, and a faulty peer cannot bring it below every honest peer's round trip. While a peer is
+// disconnected, a quorum needs the slowest of the others, which should then neither lead nor relay.
 type SpeedTable struct {
 	faultBound int
 	peers      []*peerSpeed
 	reference  time.Duration
+	// quorumRoundTrip is the reference over all peers, connected or not.
+	quorumRoundTrip time.Duration
 }
 
 type peerSpeed struct {
@@ -52,8 +55,12 @@ func NewSpeedTable(peers []ledger.NodeID, faultBound int) *SpeedTable {
 }
 
 // AddRound records one round trip for every peer. There must be more than faultBound peers.
-func (t *SpeedTable) AddRound(getRoundTrip func(peer ledger.NodeID) time.Duration) {
-	roundReference := findReference(t, func(peer *peerSpeed) time.Duration { return getRoundTrip(peer.id) })
+func (t *SpeedTable) AddRound(getRoundTrip func(peer ledger.NodeID) time.Duration, isDisconnected func(peer ledger.NodeID) bool) {
+	compared := slices.DeleteFunc(slices.Clone(t.peers), func(peer *peerSpeed) bool { return isDisconnected(peer.id) })
+	if len(compared) < 2*t.faultBound {
+		compared = t.peers // The cluster has no quorum.
+	}
+	roundReference := findReference(compared, t.faultBound, func(peer *peerSpeed) time.Duration { return getRoundTrip(peer.id) })
 	for _, peer := range t.peers {
 		peer.roundTrips.AddSample(getRoundTrip(peer.id))
 		peer.stalls <<= 1
@@ -61,9 +68,10 @@ func (t *SpeedTable) AddRound(getRoundTrip func(peer ledger.NodeID) time.Duratio
 			peer.stalls |= 1
 		}
 	}
-	t.reference = findReference(t, func(peer *peerSpeed) time.Duration { return peer.roundTrips.GetMedian() })
+	t.reference = findReference(compared, t.faultBound, (*peerSpeed).getMedian)
+	t.quorumRoundTrip = findReference(t.peers, t.faultBound, (*peerSpeed).getMedian)
 	maxExcess := getMaxExcess(t.reference)
-	stallLimit := max(minStallCount, stallFactor*findReference(t, (*peerSpeed).countStalls))
+	stallLimit := max(minStallCount, stallFactor*findReference(compared, t.faultBound, (*peerSpeed).countStalls))
 	for _, peer := range t.peers {
 		excess, isSlow := peer.roundTrips.GetMedian()-t.reference, peer.remainingRoundCount > 0
 		switch {
@@ -76,20 +84,22 @@ func (t *SpeedTable) AddRound(getRoundTrip func(peer ledger.NodeID) time.Duratio
 	}
 }
 
+func (p *peerSpeed) getMedian() time.Duration { return p.roundTrips.GetMedian() }
+
 func (p *peerSpeed) countStalls() int { return bits.OnesCount64(p.stalls) }
 
 func getMaxExcess(reference time.Duration) time.Duration {
 	return (slowFactor-1)*reference + slowMargin
 }
 
-// findReference returns the highest value of t's peers without the faultBound highest.
-func findReference[V time.Duration | int](t *SpeedTable, getValue func(*peerSpeed) V) V {
-	values := make([]V, len(t.peers))
-	for index, peer := range t.peers {
+// findReference returns the highest value of peers without the faultBound highest.
+func findReference[V time.Duration | int](peers []*peerSpeed, faultBound int, getValue func(*peerSpeed) V) V {
+	values := make([]V, len(peers))
+	for index, peer := range peers {
 		values[index] = getValue(peer)
 	}
 	slices.Sort(values)
-	return values[len(values)-1-t.faultBound]
+	return values[len(values)-1-faultBound]
 }
 
 // IsSlow reports whether id is a peer that has recently been much slower than the others.
@@ -97,8 +107,8 @@ func (t *SpeedTable) IsSlow(id ledger.NodeID) bool {
 	return slices.ContainsFunc(t.peers, func(peer *peerSpeed) bool { return peer.id == id && peer.remainingRoundCount > 0 })
 }
 
-// GetRoundTrip returns the reference: the time in which all but faultBound peers answer.
-func (t *SpeedTable) GetRoundTrip() time.Duration { return t.reference }
+// GetRoundTrip returns the time in which all but faultBound peers answer.
+func (t *SpeedTable) GetRoundTrip() time.Duration { return t.quorumRoundTrip }
 
 // GetExcess returns by how much the round trip to id exceeds the reference, or zero if id is no peer.
 func (t *SpeedTable) GetExcess(id ledger.NodeID) time.Duration {

@@ -9,6 +9,7 @@ import (
 )
 
 func TestSpeedTableMarksOnlyLastingOutliers(t *testing.T) {
+	const disconnectedMs = 1000
 	type phase struct {
 		roundCount   int
 		roundTripsMs [3]time.Duration
@@ -16,12 +17,13 @@ func TestSpeedTableMarksOnlyLastingOutliers(t *testing.T) {
 	}
 	normal, late := phase{20, [3]time.Duration{2, 2, 2}, nil}, phase{5, [3]time.Duration{42, 2, 2}, []ledger.NodeID{0}}
 	for name, phases := range map[string][]phase{
-		"a short stall":         {normal, {4, [3]time.Duration{100, 2, 2}, nil}},
-		"too few samples":       {{8, late.roundTripsMs, nil}},
-		"all are slow":          {normal, {50, [3]time.Duration{90, 60, 80}, nil}},
-		"one is fast":           {normal, {50, [3]time.Duration{0, 60, 80}, nil}},
-		"a small excess":        {normal, {50, [3]time.Duration{10, 2, 2}, nil}},
-		"an excess that shrank": {normal, late, {50, [3]time.Duration{10, 2, 2}, late.expectedSlow}},
+		"a short stall":            {normal, {4, [3]time.Duration{100, 2, 2}, nil}},
+		"too few samples":          {{8, late.roundTripsMs, nil}},
+		"all are slow":             {normal, {50, [3]time.Duration{90, 60, 80}, nil}},
+		"one is fast":              {normal, {50, [3]time.Duration{0, 60, 80}, nil}},
+		"one of the two connected": {normal, {5, [3]time.Duration{disconnectedMs, 42, 2}, []ledger.NodeID{0, 1}}},
+		"a small excess":           {normal, {50, [3]time.Duration{10, 2, 2}, nil}},
+		"an excess that shrank":    {normal, late, {50, [3]time.Duration{10, 2, 2}, late.expectedSlow}},
 		"frequent stalls of one": append(slices.Repeat([]phase{{1, late.roundTripsMs, nil}, {5, normal.roundTripsMs, nil}}, 7),
 			phase{1, late.roundTripsMs, late.expectedSlow}),
 		"frequent stalls of two": slices.Repeat([]phase{
@@ -33,7 +35,9 @@ func TestSpeedTableMarksOnlyLastingOutliers(t *testing.T) {
 		table := NewSpeedTable(ids, 1)
 		for index, p := range phases {
 			for range p.roundCount {
-				table.AddRound(func(peer ledger.NodeID) time.Duration { return p.roundTripsMs[peer] * time.Millisecond })
+				table.AddRound(func(peer ledger.NodeID) time.Duration { return p.roundTripsMs[peer] * time.Millisecond }, func(peer ledger.NodeID) bool {
+					return p.roundTripsMs[peer] == disconnectedMs
+				})
 			}
 			slow := slices.DeleteFunc(slices.Clone(ids), func(id ledger.NodeID) bool { return !table.IsSlow(id) })
 			if !slices.Equal(slow, p.expectedSlow) {

@@ -75,7 +75,7 @@ func (p *Prober) startRound() {
 }
 
 func (p *Prober) finishRound() {
-	p.Table.AddRound(func(peer ledger.NodeID) time.Duration { return p.roundTrips[peer] })
+	p.Table.AddRound(func(peer ledger.NodeID) time.Duration { return p.roundTrips[peer] }, p.env.IsLinkDown)
 	p.remainingRoundCount--
 	if p.remainingRoundCount > 0 {
 		p.startRound()

@@ -271,3 +271,21 @@ func TestReplacedLeaderToleratesEquallySlowSuccessor(t *testing.T) {
 		s.requireTrue(changeCount == 1 && *complaintCount == 0, "%d leader changes, and %d complaints of the first leader", changeCount, *complaintCount)
 	})
 }
+
+// Every quorum needs the late orderer, so only its role as the leader can be taken from it.
+func TestSlowLeaderIsReplacedWhilePeerIsDown(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newSpeedTopology(1, "a"), func(s *scenario) {
+		collection := s.FindCollection("a")
+		s.startOnVirtualMachines()
+		stopped := s.getLeader(collection, 2)
+		s.AvoidedOrderers = append(s.AvoidedOrderers, stopped)
+		s.GetNode(stopped).Crash(sim.KillProcess)
+		s.runDenseLoad(collection, time.Second)
+		s.delaySends(s.getLeader(collection, 1))
+		s.runDenseLoad(collection, adaptationPeriod)
+		s.requireTerm(collection, 3)
+		s.runDenseLoad(collection, 2*adaptationPeriod)
+		s.requireTerm(collection, 3)
+	})
+}
