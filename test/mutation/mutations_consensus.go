@@ -41,7 +41,7 @@ func init() {
 
 		{"Speed: joining takes f+1 complaints", complaintsPath, "> r.committee.faults", ">= r.committee.faults"},
 		{"Speed: joined complaints are of this term", complaintsPath, "complaint.term == r.rules.Term && ", ""},
-		{"Speed: the reference is no faster than an honest peer", "internal/peers/speed.go", "len(values)-1-t.faultBound", "0"},
+		{"Speed: the reference is no faster than an honest peer", "internal/peers/speed.go", "len(values)-1-faultBound", "0"},
 		{"Speed: an answer has the round's nonce", "internal/orderer/speed/prober.go", " && ping.Nonce == p.nonce", ""},
 		{"Speed: a node that is not ready does not answer", "internal/orderer/speed/prober.go", " && p.IsReady()", ""},
 		{"Speed: avoiding a relay takes f+1 reports", "internal/orderer/speed/reports.go", "reporterCount >", "reporterCount >="},
