@@ -48,7 +48,7 @@ type goldenStream struct {
 }
 
 func TestGoldenLogsReplayToTheSameBytes(t *testing.T) {
-	for _, version := range []string{"v0.1.0", "v0.2.0", "v0.3.0"} {
+	for _, version := range []string{"v0.1.0", "v0.2.0", "v0.3.0", "v0.4.0"} {
 		t.Run(version, func(t *testing.T) {
 			t.Parallel()
 			var log goldenLog
