@@ -2,18 +2,13 @@ package client
 
 import (
 	"errors"
-	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protojson"
-
 	"pinegate.example/cordon/internal/channel"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
-	"pinegate.example/cordon/internal/wire"
 )
 
 const settleKeysHeader, settleHeader = "def settle_keys(verdict):\n    return [", "def settle(ctx, verdict):\n"
@@ -48,12 +43,12 @@ func TestOwnerOfClosedCopyReplacesUnusableVerdictHandler(t *testing.T) {
 	})
 }
 
-// The source returns a rejected lot to the maker's private collection, through a channel that only the maker signs.
-func TestClosedSourceReturnsGoodsThroughAnotherSigner(t *testing.T) {
+// The source would return a rejected lot to the maker's private collection, through a channel that only the maker signs.
+func TestClosedSourceKeepsGoodsThatItsHandlerWouldReturn(t *testing.T) {
 	checkReturnThroughAnotherSigner(t, false)
 }
 
-func TestClosedSourceReturnsGoodsAfterItsSignersDeparture(t *testing.T) {
+func TestClosedSourceKeepsGoodsAfterItsSignersDeparture(t *testing.T) {
 	checkReturnThroughAnotherSigner(t, true)
 }
 
@@ -79,11 +74,15 @@ func checkReturnThroughAnotherSigner(t *testing.T, departs bool) {
 			s.closeCollection(destinationName, signerID)
 		}
 		s.closeCollection(sourceName, s.members[sourceName]...)
-		s.requireDelivery(rejected, MessagePending, ErrVerdictNeedsPartner)
+		s.requireDelivery(rejected, MessagePending, ErrClosedSourceSends)
 
 		maker, importedCount := s.companyClients[makerID], 0
 		for verdict, err := range s.companyClients[signerID].ExportVerdicts(s.t.Context(), sourceName, time.Minute) {
 			require.NoError(s.t, err)
+			_, err := maker.ImportVerdict(s.newContext(time.Minute), verdict)
+			require.ErrorIs(s.t, err, ErrClosedSourceSends)
+			keeping := Contract{Name: "lots", Source: []byte(s.lotsSource + s.lines[sourceName] + lines[0])}
+			require.Value(maker.ApproveContract(s.newContext(time.Minute), sourceName, keeping))
 			for range 2 {
 				if message := require.Value(maker.ImportVerdict(s.newContext(time.Minute), verdict)); message.Name != "bad" || message.Status != MessageRejected {
 					s.t.Errorf("the imported message is %+v", message)
@@ -95,79 +94,76 @@ func checkReturnThroughAnotherSigner(t *testing.T, departs bool) {
 			}
 		}
 		maker.Relay(s.newContext(5*time.Second), func(Message, error) {})
-		s.requireLot(makerID, "bad", "gone absent")
-		if status := s.getLotStatus(makerID, upstreamName, "bad"); status != "here" || importedCount != 1 {
+		s.requireLot(makerID, "bad", "here absent")
+		if status := s.getLotStatus(makerID, upstreamName, "bad"); status != "absent" || importedCount != 1 {
 			s.t.Errorf("after %d verdicts, the lot is %s upstream", importedCount, status)
 		}
 	}, upstreamName)
 }
 
-// Each signer of the return has approved another version in its copy. Their handlers agree only on the second attempt.
-func TestClosedSourceReturnsGoodsAfterItsCopiesHaveSentDifferentData(t *testing.T) {
+// Executors of format 4 let the handler send the rejected lot again.
+func TestClientCarriesNoMessageThatAClosedCopyHasSent(t *testing.T) {
 	t.Parallel()
-	runSupplyChain(t, ledger.CurrentFormat, 1, func(s *supplyChain) {
+	runSupplyChain(t, ledger.Format4, 0, func(s *supplyChain) {
 		s.rejectLots()
-		signers := s.members[sourceName]
-		var keyFiles [][]byte
-		for _, company := range signers[1:] {
-			keyFiles = append(keyFiles, require.Value(protojson.Marshal(s.companyClients[company].engine.profile.Directory)))
-		}
-		lines := require.Value(s.companyClients[makerID].CreateChannel("return", ChannelEnd{sourceName, "lots"}, ChannelEnd{sharedName, "lots"}, keyFiles...))
-		s.installContract(sharedName, s.lotsSource+lines[1])
-		s.installContract(sourceName, s.lotsSource+s.lines[sourceName]+lines[0])
-		shipment := s.shipLot("bad")
-		s.closeCollection(sourceName, signers...)
-		for _, company := range signers {
-			source := strings.NewReplacer(
-				settleKeysHeader, settleKeysHeader+`send("return", verdict["name"]), `,
-				settleHeader, fmt.Sprintf(settleHeader+`    if not verdict["accepted"] and ctx.get("held/" + verdict["name"]):
-        ctx.send("return", verdict["name"], {"lot": verdict["name"], "doses": %d if verdict["channel"] == "resale" else 1})
-        return
-`, company)).Replace(s.lotsSource) + s.lines[sourceName] + lines[0]
-			require.Value(s.companyClients[company].ApproveContract(s.newContext(time.Minute), sourceName, Contract{Name: "lots", Source: []byte(source)}))
-		}
-		s.requireDelivery(shipment, MessagePending, ErrVerdictNeedsPartner)
-		// The handler reads a record, so both rejections must be forwarded. Each signer can export only its own variant's.
-		for round := range 2 {
-			var verdicts []ForwardedVerdict
-			for _, company := range signers {
-				for verdict, err := range s.companyClients[company].ExportVerdicts(s.t.Context(), sourceName, time.Minute) {
-					require.NoError(s.t, err)
-					verdicts = append(verdicts, verdict)
-				}
-			}
-			for _, company := range signers {
-				if round == 1 {
-					s.requireFollowUpNotOpen(company, verdicts[0])
-				}
-				for _, verdict := range verdicts {
-					require.Value(s.companyClients[company].ImportVerdict(s.newContext(time.Minute), verdict))
-				}
-			}
-			// The second round takes the verdict to the signers that came before the last.
-			for _, company := range slices.Repeat(signers, 2) {
-				s.companyClients[company].Relay(s.newContext(2*time.Second), func(Message, error) {})
+		s.installContract(sourceName, strings.NewReplacer(
+			settleKeysHeader, settleKeysHeader+`send("resale", "again"), `,
+			settleHeader, settleHeader+"    ctx.send(\"resale\", \"again\", {\"lot\": \"again\", \"doses\": 1})\n    return\n",
+		).Replace(s.lotsSource)+s.lines[sourceName])
+		shipment, openCount := s.shipLot("bad"), 0
+		s.closeCollection(sourceName, s.members[sourceName]...)
+		s.requireDelivery(shipment, MessageRejected, nil)
+		signer := s.companyClients[signerID]
+		for message, err := range signer.ListOpenMessages(s.newContext(time.Minute), sourceName) {
+			require.NoError(s.t, err)
+			openCount++
+			_, err = signer.DeliverMessage(s.newContext(time.Minute), message)
+			if failure, _ := errors.AsType[*DeliveryError](err); !errors.Is(err, ErrSentAfterClosure) || !failure.NeedsOperator() {
+				s.t.Errorf("the delivery has the error %v, expected ErrSentAfterClosure", err)
 			}
 		}
-		for _, company := range signers {
-			s.requireLot(company, "bad", "gone absent")
-		}
-		if status := s.getLotStatus(hospitalID, sharedName, "bad"); status != "here" {
-			s.t.Errorf("the returned lot is %s", status)
+		if status := s.getLotStatus(hospitalID, destinationName, "again"); status != "absent" || openCount != 1 {
+			s.t.Errorf("%d messages are open, and the lot is %s at the destination", openCount, status)
 		}
 	})
 }
 
-// requireFollowUpNotOpen imports verdict under a name that the copy of company has not sent, as if an earlier file were missing.
-func (s *supplyChain) requireFollowUpNotOpen(company ledger.CompanyID, verdict ForwardedVerdict) {
-	s.t.Helper()
-	delivery := &wire.MessageDelivery{}
-	require.NoError(s.t, delivery.UnmarshalVT(verdict.Delivery))
-	delivery.Name = "unsent"
-	verdict.Delivery = wire.Encode(delivery)
-	if message := require.Value(s.companyClients[company].ImportVerdict(s.newContext(time.Minute), verdict)); message.Status != MessageNotOpen {
-		s.t.Errorf("the follow-up that the copy has not sent is %s", message.Status)
-	}
+// The other half could close a history in which the lot has gone elsewhere.
+func TestNoMessageLeavesCopyThatHalfOfTheMembersHaveClosed(t *testing.T) {
+	const pairName = "maker+signer"
+	runInTransferFormats(t, func(t *testing.T, format ledger.Format) {
+		for _, approvers := range [][]ledger.CompanyID{{signerID}, {makerID, signerID}} {
+			runSupplyChain(t, format, 1, func(s *supplyChain) {
+				s.members[pairName] = []ledger.CompanyID{makerID, signerID}
+				lines := require.Value(s.companyClients[signerID].CreateChannel("resale", ChannelEnd{pairName, "lots"}, ChannelEnd{destinationName, "lots"}))
+				s.installContract(pairName, s.lotsSource+lines[0])
+				s.installContract(destinationName, s.lotsSource+lines[1])
+				shipLot := func(lot string) (receipt *Receipt) {
+					for _, function := range []string{"produce", "ship"} {
+						call := Call("lots", function, map[string]any{"lot": lot, "doses": 1, "channel": "resale"})
+						receipt = require.Value(s.companyClients[makerID].Submit(s.newContext(time.Minute), Transaction{Collection: pairName, Operations: []Operation{call}}))
+					}
+					return receipt
+				}
+				s.requireDelivery(shipLot("earlier"), MessageAccepted, nil)
+				shipment := shipLot("open")
+				if s.closeCollection(pairName, approvers...); len(approvers) == 2 {
+					s.requireDelivery(shipment, MessageAccepted, nil)
+					return
+				}
+				s.requireDelivery(shipment, MessagePending, ErrMinorityClosure)
+				if status := s.getLotStatus(hospitalID, destinationName, "open"); status != "absent" {
+					t.Errorf("the lot is %s at the destination", status)
+				}
+				if format.GetRules().SendsOnlyFromMajority {
+					// The executors refuse the attestation, which also binds a modified client.
+					c, sent := s.companyClients[signerID], shipment.Events[0].parseSentMessage()
+					_, err := c.readMessageRecord(s.newContext(time.Minute), require.Value(c.findTarget(pairName)), channel.FormatOutboxKey(sent.Address, sent.Name))
+					require.ErrorIs(t, err, ErrMinorityClosure)
+				}
+			}, pairName)
+		}
+	})
 }
 
 func TestTimeoutOfExportAppliesToEachMessage(t *testing.T) {
@@ -188,39 +184,4 @@ func TestTimeoutOfExportAppliesToEachMessage(t *testing.T) {
 			s.t.Errorf("the export has %d verdicts, expected 2", verdictCount)
 		}
 	})
-}
-
-// The maker's copy cannot tell whether the signer's has the upgrade, without which that copy may send the lot again.
-func TestClosedCopyAppliesNoVerdictWhoseRouteAnUpgradeHasChanged(t *testing.T) {
-	const upstreamName = "maker"
-	t.Parallel()
-	runSupplyChain(t, ledger.CurrentFormat, 0, func(s *supplyChain) {
-		s.rejectLots()
-		lines := require.Value(s.companyClients[makerID].CreateChannel("return", ChannelEnd{sourceName, "lots"}, ChannelEnd{upstreamName, "lots"}))
-		keeping := s.lotsSource + s.lines[sourceName] + lines[0]
-		s.installContract(sourceName, keeping)
-		settledWhileOpen, earlier := s.shipLot("bad while open"), s.shipLot("bad earlier")
-		s.installContract(sourceName, strings.NewReplacer(
-			settleKeysHeader, settleKeysHeader+`send("return", verdict["name"]), `,
-			settleHeader, settleHeader+"    ctx.send(\"return\", verdict[\"name\"], verdict[\"data\"])\n    return\n",
-		).Replace(keeping))
-		s.requireDelivery(settledWhileOpen, MessageRejected, nil)
-		later := s.shipLot("bad later")
-		s.closeCollection(sourceName, s.members[sourceName]...)
-		s.requireDelivery(earlier, MessagePending, ErrRouteInDoubt)
-		s.requireDelivery(later, MessagePending, ErrVerdictNeedsPartner)
-
-		maker, results := s.companyClients[makerID], map[string]string{}
-		for verdict, err := range s.companyClients[signerID].ExportVerdicts(s.t.Context(), sourceName, time.Minute) {
-			require.NoError(s.t, err)
-			message, err := maker.ImportVerdict(s.newContext(time.Minute), verdict)
-			results[message.Name] = fmt.Sprint(message.Status, " ", errors.Is(err, ErrRouteInDoubt))
-		}
-		if expected := "map[bad earlier:pending true bad later:rejected false]"; fmt.Sprint(results) != expected {
-			s.t.Errorf("the imports have the results %v, expected %s", results, expected)
-		}
-		require.Value(s.companyClients[signerID].ApproveContract(s.newContext(time.Minute), sourceName, Contract{Name: "lots", Source: []byte(keeping)}))
-		s.requireDelivery(earlier, MessageRejected, nil)
-		s.requireLot(signerID, "bad earlier", "here absent")
-	}, upstreamName)
 }

@@ -139,8 +139,8 @@ func (t *transfer) refundAfterDeparture(ctx context.Context, source installedEnd
 		}
 	}
 	switch {
-	case needsPartner(err):
-		return fmt.Errorf("collection %q: %w", source.target.Name, ErrVerdictNeedsPartner)
+	case isSendRefused(err):
+		return fmt.Errorf("collection %q: %w", source.target.Name, ErrClosedSourceSends)
 	case getRefusalReason(err) == ReasonCollectionClosed:
 		return blocked
 	case err != nil:

@@ -183,16 +183,15 @@ func TestMarkerOfReusedNameCountsOnlyForItsMessage(t *testing.T) {
 	})
 }
 
-// A relay of v0.3.0 asks for the attestation without checking the destination first.
-func TestKnownBugOldRelayPreventsRefundAfterDeparture(t *testing.T) {
+// A modified client can ask for the attestation without checking the destination first.
+func TestAttestationAfterDepartureLeavesMessageOpen(t *testing.T) {
 	t.Parallel()
 	runSupplyChain(t, ledger.CurrentFormat, 0, func(s *supplyChain) {
 		s.removeSigner(destinationName)
 		s.closeCollection(destinationName, signerID)
 		shipment := s.shipLot("lot")
 		s.queryAttestation(shipment)
-		_, err := s.deliverLot(shipment, time.Minute)
-		require.ExpectFailure(s.t, err, "closed by a minority")
+		s.requireDelivery(shipment, MessagePending, ErrMinorityClosure)
 	})
 }
 

@@ -50,7 +50,7 @@ func (c *Client) buildVerdictDelivery(ctx context.Context, collection string, re
 	t, sent := c.newTransfer(collection, record), &wire.MessageRecord{}
 	_ = sent.UnmarshalVTUnsafe(record.Data) // Executors have encoded it.
 	source, destination, err := t.findEnds(ctx)
-	if err != nil || t.Status == MessageSent {
+	if err != nil || t.Status == MessageSent || channel.IsFollowUpNonce(sent.Nonce) {
 		return nil, err
 	}
 	received, err := c.readMessageRecord(ctx, destination.target, channel.BuildInboxKey(t.getID()))
@@ -68,7 +68,7 @@ func (c *Client) buildVerdictDelivery(ctx context.Context, collection string, re
 	}), nil
 }
 
-// ImportVerdict applies verdict to the company's copy of a closed collection. A relay then delivers what its handler has sent.
+// ImportVerdict applies verdict to the company's copy of a closed collection.
 // The message stays pending until the verdicts of the signers in WaitingFor are imported too. Repeating it changes nothing.
 func (c *Client) ImportVerdict(ctx context.Context, verdict ForwardedVerdict) (Message, error) {
 	delivery := &wire.MessageDelivery{}
@@ -80,25 +80,16 @@ func (c *Client) ImportVerdict(ctx context.Context, verdict ForwardedVerdict) (M
 	if err != nil {
 		return t.Message, err
 	}
-	options := &wire.DeliveryOptions{IsForwarded: true}
-	if channel.IsFollowUpNonce(delivery.Nonce) {
-		// This copy may have sent other data than the exporter's. All variants of a follow-up have one verdict.
-		own, err := c.scanMessageRecord(ctx, source.target, source.BuildOutboxKey(delivery.Name))
-		if err != nil {
-			return t.Message, &DeliveryError{t.Message, err}
-		}
-		if !bytes.Equal(own.Nonce, delivery.Nonce) {
-			t.ID, t.Status = hex.EncodeToString(source.ComputeSentID(delivery.Nonce, delivery.Data)), MessageNotOpen
-			return t.Message, nil
-		}
-		if !bytes.Equal(own.Data, delivery.Data) {
-			options.AttestedData, delivery.Data = delivery.Data, own.Data
-		}
-	}
 	id := source.ComputeSentID(delivery.Nonce, delivery.Data)
 	t.ID = hex.EncodeToString(id)
-	record, err := c.submitDelivery(ctx, source, delivery, options)
+	if channel.IsFollowUpNonce(delivery.Nonce) {
+		// This copy may have sent other data than the exporter's, or none.
+		return t.Message, &DeliveryError{t.Message, ErrSentAfterClosure}
+	}
+	record, err := c.submitDelivery(ctx, source, delivery, &wire.DeliveryOptions{IsForwarded: true})
 	switch {
+	case isSendRefused(err):
+		return t.Message, &DeliveryError{t.Message, fmt.Errorf("collection %q: %w", source.target.Name, ErrClosedSourceSends)}
 	case err != nil:
 		return t.Message, &DeliveryError{t.Message, err}
 	case bytes.Equal(record.Id, id):

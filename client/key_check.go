@@ -27,6 +27,8 @@ type keyCheck struct {
 	reports []keyReport
 	// askedAt is the latest time at or after which 2f+1 orderers had no later key.
 	askedAt time.Time
+	// answered, unless nil, is closed at the next answer.
+	answered chan struct{}
 }
 
 type keyReport struct {
@@ -35,20 +37,24 @@ type keyReport struct {
 	// openRequests holds the times of the unanswered requests. An answer repeats only the wall time.
 	openRequests []time.Time
 	// The remaining fields are from the last answer.
-	askedAt         time.Time
-	keyEpoch        uint32
-	format          ledger.Format
-	clock           clockReading
-	restartPosition uint64
+	askedAt          time.Time
+	keyEpoch         uint32
+	format           ledger.Format
+	clock            clockReading
+	restartPosition  uint64
+	hasClosureByHalf bool
 }
 
 func (t *route) getKeyCheck() *keyCheck { return &t.target.keyChecks[t.cluster.id.Shard] }
 
 // requestKeyReports asks each orderer that was not asked within keyCheckInterval.
-func (t *route) requestKeyReports(now time.Time) {
+func (t *route) requestKeyReports(now time.Time) { t.renewKeyReports(keyCheckInterval, now) }
+
+// renewKeyReports asks each orderer that was not asked within maxAge.
+func (t *route) renewKeyReports(maxAge time.Duration, now time.Time) {
 	for index, l := range t.cluster.links {
 		report := &t.getKeyCheck().reports[index]
-		if now.Sub(report.requestedAt) < keyCheckInterval {
+		if now.Sub(report.requestedAt) < maxAge {
 			continue
 		}
 		if report.awaitedSince.IsZero() {
@@ -80,6 +86,10 @@ func (t *route) handleKeyReport(from *link, answer *wire.KeyCheck) {
 	report.format = ledger.DecodeFormat(answer.GetFormatVersion())
 	t.target.format.observeReports(check.reports, t.cluster.faultBound)
 	report.clock, report.restartPosition = clockReading{answer.GetAnsweredAtNs(), time.Now()}, answer.GetRestartPosition()
+	if report.hasClosureByHalf = answer.GetHasClosureByHalf(); check.answered != nil {
+		close(check.answered)
+		check.answered = nil
+	}
 	t.observeClocks(check.reports)
 	t.target.observeRestarts(check.reports, t.cluster.faultBound)
 	var requestTimes []time.Time

@@ -31,9 +31,6 @@ const (
 	MessagePending MessageStatus = "pending"
 	// MessageSent means that only a relay can deliver the message, since the profile may not read and write both collections.
 	MessageSent MessageStatus = "sent"
-	// MessageNotOpen is only from ImportVerdict, which has changed nothing. The closed copy
-	// has either settled the message already, or has yet to apply the verdict that sends it.
-	MessageNotOpen MessageStatus = "not_open"
 )
 
 // Message is one that a contract has sent to a contract of another collection.
@@ -94,8 +91,8 @@ func (e *DeliveryError) Unwrap() error { return e.Cause }
 
 // NeedsOperator reports whether a closure blocks the message, so that repeating the delivery does not complete it.
 func (e *DeliveryError) NeedsOperator() bool {
-	return errors.Is(e.Cause, ErrMinorityClosure) || errors.Is(e.Cause, ErrRefundNeedsUpgrade) || errors.Is(e.Cause, ErrVerdictNeedsPartner) ||
-		errors.Is(e.Cause, ErrRouteInDoubt) || errors.Is(e.Cause, ErrFollowUpInDoubt)
+	return errors.Is(e.Cause, ErrMinorityClosure) || errors.Is(e.Cause, ErrRefundNeedsUpgrade) ||
+		errors.Is(e.Cause, ErrClosedSourceSends) || errors.Is(e.Cause, ErrSentAfterClosure)
 }
 
 // SubmitAndDeliver is Submit followed by DeliverMessages. It returns the receipt with a *DeliveryError too.

@@ -23,8 +23,8 @@ const maxMessageBatchSize = 32
 type messageBatchers struct {
 	reads      batcher[messageBatchKey, []byte, attestedRecord]
 	deliveries batcher[messageBatchKey, Operation, deliveryResult]
-	// closureChecks and removals have no request data, since one transaction answers all requests of a batch.
-	closureChecks, removals batcher[messageBatchKey, struct{}, struct{}]
+	// These have no request data, since one transaction or report answers all requests of a batch.
+	closureChecks, majorityChecks, removals batcher[messageBatchKey, struct{}, struct{}]
 	// The same holds for the reads of a departure and for its announcements.
 	departureReads, announcements batcher[messageBatchKey, struct{}, *wire.MessageAttestation]
 }
@@ -182,11 +182,6 @@ func buildDeliveryCall(end installedEnd, delivery *wire.MessageDelivery, options
 
 // submitDelivery returns the message's record after delivery, without its data. options may be nil.
 func (c *Client) submitDelivery(ctx context.Context, end installedEnd, delivery *wire.MessageDelivery, options *wire.DeliveryOptions) (*wire.MessageRecord, error) {
-	if delivery.Verdict != wire.MessageVerdict_MESSAGE_VERDICT_UNSPECIFIED {
-		if err := c.checkVerdictRoute(ctx, end, delivery); err != nil {
-			return nil, err
-		}
-	}
 	if delivery.Verdict == wire.MessageVerdict_MESSAGE_VERDICT_REJECTED {
 		options = c.addMarkerOptions(end, delivery.Nonce, options)
 	}

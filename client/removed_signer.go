@@ -89,8 +89,8 @@ func (t *transfer) refundAfterRemoval(ctx context.Context, source installedEnd) 
 		sent, err = t.requestRefund(ctx, source, sent)
 	}
 	switch {
-	case needsPartner(err):
-		t.Status, err = MessagePending, fmt.Errorf("collection %q: %w", source.target.Name, ErrVerdictNeedsPartner)
+	case isSendRefused(err):
+		t.Status, err = MessagePending, fmt.Errorf("collection %q: %w", source.target.Name, ErrClosedSourceSends)
 	case errors.Is(err, errDeliveryDenied), getRefusalReason(err) == ReasonCollectionClosed:
 		err = nil
 	case err != nil:

@@ -20,12 +20,13 @@ const minMessagePollInterval, maxMessagePollInterval = 25 * time.Millisecond, ti
 // redeliveryInterval is how often a waiting message or verdict is delivered again. An end that has closed meanwhile waits for no other signer.
 const redeliveryInterval = time.Minute
 
+const settlementAdvice = `the members of both ends must settle the message as docs/transfers.md describes under "Closures and removals"`
+
 // Causes of a DeliveryError, for errors.Is.
 var (
-	ErrMinorityClosure = errors.New("this company's copy was closed by a minority of the members, so it attests no message or verdict; " +
-		`the members of both ends must settle the message as docs/transfers.md describes under "Closures and removals"`)
-	ErrVerdictNeedsPartner = errors.New("the source is closed, and its on_verdict sends a message that another signer would have to attest; " +
-		`each signer of that message must pass the output of "cordon channel export-verdicts" to "cordon channel import-verdicts"`)
+	ErrMinorityClosure    = errors.New("this company's copy was closed by at most half of the members, so it attests no message or verdict; " + settlementAdvice)
+	ErrClosedSourceSends  = errors.New("the source is closed, and its on_verdict sends a message; approve a version that keeps the goods")
+	ErrSentAfterClosure   = errors.New("a closed copy has sent the message in format 4, and another copy may have sent the same goods; " + settlementAdvice)
 	ErrRefundNeedsUpgrade = errors.New("the message is rejected, and a closed source refunds it only from format 4 on; approve that format")
 )
 
@@ -98,8 +99,13 @@ func (t *transfer) carryAttestations(ctx context.Context) error {
 		return err
 	}
 	isOpen, isDue := bytes.Equal(sent.record.Id, id), time.Since(t.deliveredAt) > redeliveryInterval
+	// A message that may not leave the source can still have a verdict from before.
+	var blockingErr error
 	if isOpen && isDue {
-		if err := t.deliverToDestination(ctx, source, destination, sent); err != nil {
+		if blockingErr = c.checkMajorityRule(ctx, source, sent); blockingErr == nil {
+			err = t.deliverToDestination(ctx, source, destination, sent)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -111,7 +117,7 @@ func (t *transfer) carryAttestations(ctx context.Context) error {
 		return errors.New("neither collection has the message")
 	case received.attestation == nil:
 		t.WaitingFor = destination.ListMissingSigners(received.record.Signers)
-		return nil
+		return blockingErr
 	}
 	verdict := received.record.Verdict
 	if isOpen && (isDue || *channel.SelectVerdictSigners(sent.record, verdict)&source.GetSignerBit(c.GetCompany()) == 0) {
@@ -150,13 +156,12 @@ func (t *transfer) deliverToDestination(ctx context.Context, source, destination
 		}
 	}
 	delivery := &wire.MessageDelivery{Address: destination.GetAddress(), Nonce: sent.record.Nonce, Data: sent.record.Data, Attestation: sent.attestation}
-	declaresNonce := channel.IsFollowUpNonce(delivery.Nonce) && destination.target.getFormat().GetRules().DecidesFollowUpsOnce
-	record, err := c.submitDelivery(ctx, destination, delivery, &wire.DeliveryOptions{DeclaresNonce: declaresNonce})
+	record, err := c.submitDelivery(ctx, destination, delivery, nil)
 	// A text that the handler has computed is only in the result of the delivery that ran it.
 	t.deliveredReason = cmp.Or(t.deliveredReason, record.GetRejectionReason())
 	if err != nil && getRefusalReason(err) != ReasonCollectionClosed && ctx.Err() == nil {
 		// The handler may declare a dependency or a channel that is no longer usable. An open destination refuses this second form.
-		_, secondErr := c.submitDelivery(ctx, destination, delivery, &wire.DeliveryOptions{DeclaresNonce: declaresNonce, OmitsHandlerKeys: true})
+		_, secondErr := c.submitDelivery(ctx, destination, delivery, &wire.DeliveryOptions{OmitsHandlerKeys: true})
 		if secondErr == nil || getRefusalReason(secondErr) == ReasonCollectionClosed {
 			err = secondErr
 		}
@@ -184,8 +189,8 @@ func (t *transfer) deliverToSource(ctx context.Context, source, destination inst
 	if getRefusalReason(err) != ReasonCollectionClosed {
 		return record, err
 	}
-	if needsPartner(err) {
-		return nil, fmt.Errorf("collection %q: %w", source.target.Name, ErrVerdictNeedsPartner)
+	if isSendRefused(err) {
+		return nil, fmt.Errorf("collection %q: %w", source.target.Name, ErrClosedSourceSends)
 	}
 	if verdict == wire.MessageVerdict_MESSAGE_VERDICT_ACCEPTED {
 		return &wire.MessageRecord{}, nil // The source cannot record the verdict, and has nothing to refund.
@@ -196,8 +201,8 @@ func (t *transfer) deliverToSource(ctx context.Context, source, destination inst
 	return nil, fmt.Errorf("collection %q: %w", source.target.Name, ErrRefundNeedsUpgrade)
 }
 
-// needsPartner reports whether a closed source has refused a verdict because of a message that its handler sends.
-func needsPartner(err error) bool {
+// isSendRefused reports whether a closed source has refused a verdict because of a message that its handler sends.
+func isSendRefused(err error) bool {
 	refusal, isRefused := errors.AsType[*RefusedError](err)
 	return isRefused && refusal.Receipt.Reason == ReasonCollectionClosed && refusal.Receipt.Message != ""
 }

@@ -89,6 +89,30 @@ Refusing a closure while messages are open was rejected: any member can send one
 **A removed signer.** Its own closed copy tells the other end, which [refunds what it has never attested](bugs/stale-copies/removed-signer-strands-transfers.md). The other end cannot learn of a removal from the remaining signers: a dishonest one could then declare the honest one removed, and invent messages alone.
 The removed signer gains nothing, since every message still needs all signers. A sole signer's word was always enough.
 
+## One rule for closures
+
+The argument above took the other half's copy for read-only. It is not: with exactly half of the members, both halves had `closed_for_all`, and both attested. A block in flight held a delivery whose `on_message` forwarded the lot.
+One copy lacked the block and rejected the message, so the source refunded the lot. The other copy attested the onward message. The lot was then in two open collections, in 5 of 5 runs on real processes, with honest companies and default settings.
+Three earlier bugs had the same shape, and each had got its own special case: nonces of follow-ups, variants, routes, a timeout, and a local run of the handler in the client. Two of them were still open.
+
+Format 5 replaces those with one rule: a message leaves a collection only from a block that more than half of its members share.
+
+1. A closure by half is that of a minority. Two majorities share a member, so at most one history attests.
+2. A closed copy runs no handler that sends. No message starts after a closure, so neither another copy nor a restore can repeat one.
+
+| Option | Why not |
+|---|---|
+| Only the second part | The doubled message precedes the closure |
+| A half's copy attests verdicts, and no messages | It is a third kind of closure, and its rejections are safe only while the other half obeys too |
+| Forbid `--alone` | It is the only way to read a collection whose partner is gone |
+| At the change to format 5, demote every closed copy with an even number of members | A header does not record who closed it, so unanimous closures would strand their open messages too |
+
+The cost is liveness. If one of two members closes alone, the open messages of that source, and those that it had started to deliver to it, need a manual settlement.
+
+Executors of format 4 cannot change, so the client applies the same rule. The first plan kept its prediction of what `on_verdict` sends, which needed a read of the contracts before every verdict, and still raced with the closure.
+Refusing to carry a follow-up needs neither, since its nonce shows it. That deleted 266 lines. Executors do not tell a client who closed their copy, so it asks the orderers whether its company has approved a closure by half.
+A relay of v0.4.0 at the other half can still double goods. Withholding our own half's rejections would stop that, but would strand every later message to such a destination, since its executors attest no departure.
+
 ## Speed
 
 `BenchmarkTransfer` ran 66 nodes on 12 cores, with one signer, on a development build before 13784cc. The figures are medians of three runs.

@@ -98,9 +98,6 @@ func printImportedMessage(stdout io.Writer, message client.Message, isJSON bool)
 		return clientjson.WriteLine(stdout, message)
 	}
 	status := string(message.Status)
-	if message.Status == client.MessageNotOpen {
-		status = "is not open in this copy; unless it was settled before, import the earlier verdicts and then this one again"
-	}
 	if len(message.WaitingFor) > 0 {
 		status += ", and waits for the verdicts of " + strings.Join(message.WaitingFor, ", ")
 	}

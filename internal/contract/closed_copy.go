@@ -1,9 +1,6 @@
 package contract
 
 import (
-	"bytes"
-	"fmt"
-	"maps"
 	"slices"
 
 	"pinegate.example/cordon/internal/channel"
@@ -31,8 +28,8 @@ func hasSameChannels(a, b *script.Program) bool {
 	return slices.EqualFunc(a.Channels, b.Channels, (*channel.End).IsSameEnd)
 }
 
-// checkSentMessages refuses a delivery to a closed copy if its handler has sent a message that the copy of one of its signers
-// may never have, or may have with other data or on another channel. It follows the handler, whose keys have references.
+// checkSentMessages refuses a delivery to a closed copy if its handler, whose keys have references, has sent a message.
+// Another member's copy could send the same goods elsewhere, and so could this copy after a restore.
 func (e *execution) checkSentMessages(call *wire.Call, d *delivery, references []uint16) *wire.Result {
 	if !e.isOwnCopy() {
 		return nil
@@ -46,89 +43,8 @@ func (e *execution) checkSentMessages(call *wire.Call, d *delivery, references [
 	if len(sentKeys) == 0 {
 		return nil
 	}
-	installed, hasCommonSigner := e.Registry.installed[call.Contract], e.Registry.hasCommonSigner()
-	var routeIndexes []int
-	if !hasCommonSigner && installed.commonProgram != nil && !channel.IsFollowUpNonce(d.Nonce) {
-		var refusal *wire.Result
-		if routeIndexes, refusal = e.listCommonRoutes(&installed, d); refusal != nil {
-			return refusal
-		}
+	if e.Rules.SendsOnlyFromMajority {
+		return buildRefusal(wire.Reason_REASON_COLLECTION_CLOSED, "a closed collection sends no message; approve a version whose on_verdict keeps the goods")
 	}
-	for index, end := range installed.program.Channels {
-		hasSeveralCopies := len(end.Signers) > 1
-		lacksVerdict := slices.ContainsFunc(end.Signers, func(signer string) bool { return d.end.GetSignerBit(signer) == 0 })
-		var cause string
-		switch {
-		case !end.HasOutboxKey(sentKeys):
-		case (e.callRecords.input.HasReadBlock || e.callRecords.hasReadRecord) && !hasCommonSigner:
-			cause = "reads the time, the position or records, so another signer's copy may send the same goods elsewhere; approve a version that sends without reading"
-		case channel.IsFollowUpNonce(d.Nonce) && end != d.end && !hasCommonSigner:
-			cause = fmt.Sprintf("goods that a closed copy has sent must stay on channel %+q; approve a version that sends on that channel, or keeps the goods", d.end.Name)
-		case len(routeIndexes) > 1:
-			cause = "the version from before the closure declares several channels for this verdict; approve that source again, or a version that keeps the goods"
-		case len(routeIndexes) == 1 && routeIndexes[0] != index:
-			cause = fmt.Sprintf("another signer's copy may send the same goods on channel %+q; approve a version that sends on that channel, or keeps the goods",
-				installed.program.Channels[routeIndexes[0]].Name)
-		case hasSeveralCopies && e.callRecords.input.HasReadBlock:
-			cause = "reads the time or the position, which differ between the signers' copies; each signer must approve a version that does not"
-		case d.options.IsForwarded:
-		case lacksVerdict:
-			cause = "a signer of that channel gets the verdict only if it is forwarded"
-		case hasSeveralCopies && e.callRecords.hasReadRecord:
-			cause = "reads records, which relays could change in another order in each signer's copy; forward the verdict"
-		}
-		if cause != "" {
-			return buildRefusal(wire.Reason_REASON_COLLECTION_CLOSED, fmt.Sprintf("the handler sends on channel %+q, and %s", end.Name, cause))
-		}
-	}
-	return nil
-}
-
-// findReplacedCommonVersion returns the last version of entry that all members have approved, if a closed copy has installed another source.
-func findReplacedCommonVersion(entry *wire.ContractEntry) *wire.ContractVersion {
-	installed := GetInstalledVersion(entry)
-	if common := installed.GetCommonVersion(); common != nil && !bytes.Equal(common.SourceDigest, installed.SourceDigest) {
-		return common
-	}
-	return nil
-}
-
-// listCommonRoutes returns the indexes of the channels that installed.commonProgram declares for the verdict d, or that of d's
-// channel if there are none. All copies get the same result, and one that still has that program sends on no other channel.
-func (e *execution) listCommonRoutes(installed *installedContract, d *delivery) (indexes []int, _ *wire.Result) {
-	common, ownIndex := installed.commonProgram, slices.Index(installed.program.Channels, d.end)
-	input := script.Call{Collection: e.Registry.collection.Name, Handler: script.HandlerOfVerdict}
-	input.Arguments = script.BuildVerdictArguments(common.Channels[ownIndex].Name, d.Name, d.messageID, d.Data, d.Verdict == accepted)
-	budget := e.getBudget()
-	withheldSteps := budget.Steps - script.MaxHandlerSteps
-	budget.Steps -= max(withheldSteps, 0)
-	keys, failure := common.DeclareKeys(&input, &budget)
-	budget.Steps += max(withheldSteps, 0)
-	// Any other failure occurs in every copy, where the program then sends nothing.
-	if e.setBudget(budget); failure != nil && failure.Kind == script.KindStepLimit && withheldSteps < 0 {
-		return nil, e.convertFailure(failure, wire.Reason_REASON_CONTRACT_FAILED)
-	}
-	for index, end := range common.Channels {
-		if slices.ContainsFunc(keys, func(key script.Key) bool { return key.Channel == end.Name }) {
-			indexes = append(indexes, index)
-		}
-	}
-	if len(indexes) == 0 {
-		indexes = []int{ownIndex}
-	}
-	return indexes, nil
-}
-
-// hasCommonSigner reports whether one company signs all installed channels. Its copy then has every message that can arrive.
-func (r *Registry) hasCommonSigner() bool {
-	channelCount, channelCounts := 0, map[string]int{}
-	for _, installed := range r.installed {
-		for _, end := range installed.program.Channels {
-			channelCount++
-			for _, signer := range end.Signers {
-				channelCounts[signer]++
-			}
-		}
-	}
-	return slices.Contains(slices.Collect(maps.Values(channelCounts)), channelCount)
+	return e.checkFollowUpRoutes(call, d, sentKeys)
 }

@@ -151,7 +151,7 @@ func TestRemovalCountsAsRejectionOnlyOfTheRemovedSigner(t *testing.T) {
 // repeatFollowUpAfterRestart returns a restored closed copy that has sent a follow-up again, and has then recorded its owner's departure.
 // The restart has lost the marker with which the owner had delivered that follow-up.
 func repeatFollowUpAfterRestart(t *testing.T) (*channelEnd, *wire.MessageRecord) {
-	source, destination := newChannelEnds(t)
+	source, destination := newFormat4ChannelEnds(t)
 	message, restored := source.sendAmount(5), source.closeCopies()[0]
 	restored.restartWithMembers(2)
 	followUp := restored.returnAmount(1, message, "5")
@@ -166,7 +166,7 @@ func TestClientRefundsNoFollowUpOfRestoredCopy(t *testing.T) {
 	restored.requireBalance("-5")
 }
 
-func TestKnownBugModifiedClientRefundsFollowUpOfRestoredCopy(t *testing.T) {
+func TestKnownBugModifiedClientRefundsFollowUpOfRestoredCopyInFormat4(t *testing.T) {
 	restored, followUp := repeatFollowUpAfterRestart(t)
 	restored.requestRefundWith(followUp, 1)
 	var violation error

@@ -56,7 +56,7 @@ func TestRestoredClosedCollectionRepeatsOnlyDeliveriesWithoutMessages(t *testing
 
 // The signers' copies apply the verdict at different positions.
 func TestClosedCopiesOfAllSignersReturnGoodsWithOneMessage(t *testing.T) {
-	source, destination := newChannelEnds(t)
+	source, destination := newFormat4ChannelEnds(t)
 	returning := strings.NewReplacer(
 		`def settle_keys(verdict): return [`, `def settle_keys(verdict): return [send("c", "return"), `,
 		`add(ctx, 0 if verdict["accepted"] else verdict["data"])`, `ctx.send("c", "return", verdict["data"])`,
@@ -100,7 +100,7 @@ func TestClosedCopySendsNoMessageWhoseDataMayDifferInAnotherSignersCopy(t *testi
 		"ctx.position":       {refused + "the time", refused + "the time"},
 		`ctx.get("balance")`: {refused + "records", "applied"},
 	} {
-		source, _ := newChannelEnds(t)
+		source, _ := newFormat4ChannelEnds(t)
 		source.install("bank", strings.NewReplacer(
 			`def settle_keys(verdict): return [`, `def settle_keys(verdict): return [send("c", "return"), `,
 			`add(ctx, 0 if verdict["accepted"] else verdict["data"])`, `ctx.send("c", "return", `+data+`)`,
@@ -110,5 +110,39 @@ func TestClosedCopySendsNoMessageWhoseDataMayDifferInAnotherSignersCopy(t *testi
 		requirePrefix(t, source.submit(1, source.buildDelivery(1, message, rejected)), expected[0])
 		requirePrefix(t, source.forwardRejection(1, 2, "name", message), "applied")
 		requirePrefix(t, source.forwardRejection(1, 1, "name", message), expected[1])
+	}
+}
+
+func TestClosedCopySendsNothingAndAppliesVerdictThatKeepsTheGoods(t *testing.T) {
+	source, _ := newChannelEnds(t)
+	source.installReturn(`ctx.send("c", "name", verdict["data"])`)
+	message, closed := source.sendAmount(5), source.closeCopies()[0]
+	const refused = "REASON_COLLECTION_CLOSED a closed collection sends no message"
+	requirePrefix(t, closed.submit(1, closed.buildDelivery(1, message, rejected)), refused)
+	requirePrefix(t, closed.forwardRejection(1, 2, "name", message), "applied")
+	requirePrefix(t, closed.forwardRejection(1, 1, "name", message), refused)
+	closed.requireBalance("-5")
+	// This version still declares the message.
+	closed.installReturn(`add(ctx, verdict["data"])`)
+	closed.deliver(message, rejected, 1)
+	closed.requireBalance("0")
+}
+
+func TestFollowUpOfFormat4KeepsItsVerdictAndGetsNoNewOne(t *testing.T) {
+	for _, hasArrived := range []bool{false, true} {
+		source, destination := newFormat4ChannelEnds(t)
+		message := source.sendAmount(5)
+		first, variant := source.closeCopies()[0].returnAmount(1, message, "5"), source.closeCopies()[0].returnAmount(1, message, "6")
+		expected, expectedVerdict, expectedBalance := "REASON_CONTRACT_FAILED "+errFollowUp.Error(), undecided, ""
+		if destination.deliver(first, undecided, 1); hasArrived {
+			destination.deliver(first, undecided, 2)
+			expected, expectedVerdict, expectedBalance = "applied", accepted, "5"
+		}
+		destination.env.Rules = ledger.Format5.GetRules()
+		for _, followUp := range []*wire.MessageRecord{first, variant} {
+			requirePrefix(t, destination.submit(2, destination.buildDelivery(2, followUp, undecided)), expected)
+			destination.requireVerdict(followUp, expectedVerdict)
+		}
+		destination.requireBalance(expectedBalance)
 	}
 }

@@ -117,6 +117,16 @@ func (m *MembershipChange) isApplicable(parent *Header) bool {
 	return m.Closes || len(m.Approvers) < memberCount && 2*len(m.Approvers) > memberCount
 }
 
+// speaksForCollection reports whether the copies that m closes after parent may still attest messages and verdicts.
+func (m *MembershipChange) speaksForCollection(parent *Header) bool {
+	return 2*len(m.Approvers) > len(parent.ListMembers()) || m.IsClosureByHalf(parent) && !parent.GetRules().SendsOnlyFromMajority
+}
+
+// IsClosureByHalf reports whether m is a closure by exactly half of the members at header. The other half can close another history.
+func (m *MembershipChange) IsClosureByHalf(header *Header) bool {
+	return m.Closes && 2*len(m.Approvers) == len(header.ListMembers())
+}
+
 // deriveMembership returns the Membership of a child of parent. change may be nil.
 func deriveMembership(parent *Header, change *Change) *wire.Membership {
 	m, addition, evidence := change.GetMembership(), change.GetAddition(), change.GetSplitEvidence()
@@ -141,7 +151,7 @@ func deriveMembership(parent *Header, change *Change) *wire.Membership {
 		})
 	case m.Closes:
 		// A restart may follow a block that the other members' log has passed.
-		derived.Closed, derived.ClosedForAll = true, !change.isInRestart && 2*len(m.Approvers) >= len(parent.ListMembers())
+		derived.Closed, derived.ClosedForAll = true, !change.isInRestart && m.speaksForCollection(parent)
 	default:
 		derived.RemovedMembers = encodeCompanies(slices.DeleteFunc(parent.listSeatOwners(), m.HasApprover))
 		slices.Sort(derived.RemovedMembers)
@@ -188,7 +198,7 @@ func (h *Header) ListMembers() []CompanyID {
 // IsClosed reports whether this block or an ancestor has closed the collection.
 func (h *Header) IsClosed() bool { return h.Membership.GetClosed() }
 
-// IsClosedByMinority reports whether this copy is closed, while the other members may have continued the log.
+// IsClosedByMinority reports whether this copy is closed, while the other members may have continued or closed another history.
 func (h *Header) IsClosedByMinority() bool { return h.IsClosed() && !h.Membership.GetClosedForAll() }
 
 // HasRemoved reports whether this block or an ancestor has removed company.

@@ -44,16 +44,16 @@ func TestChangeOfFormat2HasNoMembership(t *testing.T) {
 	}
 }
 
-func TestClosureByMinorityLeavesOtherCopiesOpen(t *testing.T) {
+func TestClosureByHalfSpeaksForCollectionOnlyBeforeFormat5(t *testing.T) {
 	f := getFixture()
-	for approverCount := 1; approverCount <= len(f.shared.Committee); approverCount++ {
-		closure := &ledger.MembershipChange{Closes: true}
-		for _, seat := range f.shared.Committee[:approverCount] {
-			closure.Approvers = append(closure.Approvers, seat.Company)
-		}
-		closed := f.buildEmptyChild(ledger.NewGenesisHeader(f.shared), 0, f.signChange(closure.EncodeChange(f.shared.ID, nil), closure.Approvers...))
-		if canContinue := len(f.shared.Committee)-approverCount > approverCount; closed.Membership.ClosedForAll == canContinue {
-			t.Errorf("a closure by %d members has ClosedForAll %t", approverCount, canContinue)
+	for format := ledger.Format3; format <= ledger.CurrentFormat; format++ {
+		for _, approvers := range [][]ledger.CompanyID{{1}, {1, 2}} {
+			closure, genesis := &ledger.MembershipChange{Approvers: approvers, Closes: true}, ledger.NewGenesisHeader(f.shared)
+			genesis.FormatVersion = format.Encode()
+			closed := f.buildEmptyChild(genesis, 0, f.signChange(closure.EncodeChange(f.shared.ID, nil), approvers...))
+			if closed.Membership.ClosedForAll != (len(approvers) == 2 || format < ledger.Format5) {
+				t.Errorf("a closure by %d of 2 members has ClosedForAll %t in format %d", len(approvers), closed.Membership.ClosedForAll, format)
+			}
 		}
 	}
 }

@@ -192,6 +192,9 @@ type Rules struct {
 	// RefundsAfterDeparture: a source refunds the messages that a signer had not attested when it left the destination, and sends no more.
 	// A destination rejects a message that lacks a removed signer.
 	RefundsAfterDeparture bool
+	// SendsOnlyFromMajority: a message leaves a collection only from a block that more than half of its members share. A closure by
+	// exactly half is that of a minority, a closed copy runs no handler that sends, and no follow-up of an earlier format arrives.
+	SendsOnlyFromMajority bool
 	// HasReverseScans: a scan can ask for descending keys.
 	HasReverseScans bool
 	// QueriesContracts: a get can read the manifest and the sources of the contracts, also those of a dependency.

@@ -16,6 +16,7 @@ func buildFormat5Rules() Rules {
 
 	// Contracts.
 	rules.QueriesContracts = true
+	rules.SendsOnlyFromMajority = true
 
 	// Block records and replies.
 	rules.ExpiresTombstones = true

@@ -1,6 +1,7 @@
 package orderer
 
 import (
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -20,6 +21,8 @@ func (o *Orderer) answerKeyCheck(client ledger.NodeID, request *wire.Message) {
 		answer.FormatVersion = log.history.committed.FormatVersion
 		answer.AnsweredAtNs = log.getAdmissionTime().UnixNano()
 		answer.RestartPosition = max(log.collection.Restarts.GetPosition(), log.history.committed.Restarts.GetPosition())
+		answer.HasClosureByHalf = o.env.GetWireVersion(client) >= wire.Version5 && slices.ContainsFunc(log.collection.ListMembershipChanges(),
+			func(change *ledger.MembershipChange) bool { return change.IsClosureByHalf(log.history.committed) })
 	}
 	answer.KeyCertificate = o.releaseKey.Certificate
 	o.env.Send(&wire.Message{Collection: request.Collection, Body: &wire.Message_KeyCheck{KeyCheck: answer}}, client)

@@ -760,7 +760,7 @@ type Membership struct {
 	Closed bool `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
 	// Oldest first. Their seats follow the descriptor's in Header.seat_versions.
 	AddedMembers []*AddedMember `protobuf:"bytes,3,rep,name=added_members,json=addedMembers,proto3" json:"added_members,omitempty"`
-	// The members that the closure omits are no majority, so no other copy of the log can accept writes either.
+	// A majority has approved the closure, so no other history can attest a message. Before format 5, half of the members suffice.
 	ClosedForAll bool `protobuf:"varint,4,opt,name=closed_for_all,json=closedForAll,proto3" json:"closed_for_all,omitempty"`
 	// Since format 4: an added third member that no quorum needs yet, or zero. Its first change of seat ends that.
 	JoiningMember uint32 `protobuf:"varint,5,opt,name=joining_member,json=joiningMember,proto3" json:"joining_member,omitempty"`

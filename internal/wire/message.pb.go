@@ -937,6 +937,8 @@ type KeyCheck struct {
 	AnsweredAtNs int64 `protobuf:"fixed64,4,opt,name=answered_at_ns,json=answeredAtNs,proto3" json:"answered_at_ns,omitempty"`
 	// In an answer, the first position after the collection's last restart, or zero.
 	RestartPosition uint64 `protobuf:"varint,5,opt,name=restart_position,json=restartPosition,proto3" json:"restart_position,omitempty"`
+	// In an answer of wire version 5: the orderer's company has approved a closure by exactly half of the collection's members.
+	HasClosureByHalf bool `protobuf:"varint,6,opt,name=has_closure_by_half,json=hasClosureByHalf,proto3" json:"has_closure_by_half,omitempty"`
 	// In an answer, as in Receipts.
 	KeyCertificate []byte `protobuf:"bytes,10,opt,name=key_certificate,json=keyCertificate,proto3" json:"key_certificate,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1006,6 +1008,13 @@ func (x *KeyCheck) GetRestartPosition() uint64 {
 		return x.RestartPosition
 	}
 	return 0
+}
+
+func (x *KeyCheck) GetHasClosureByHalf() bool {
+	if x != nil {
+		return x.HasClosureByHalf
+	}
+	return false
 }
 
 func (x *KeyCheck) GetKeyCertificate() []byte {
@@ -2574,13 +2583,14 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x03ack\x18\r \x01(\v2\x0e.cordon.v1.AckH\x00R\x03ack\x12A\n" +
 	"\x0estreamed_batch\x18< \x01(\v2\x18.cordon.v1.StreamedBatchH\x00R\rstreamedBatch\x128\n" +
 	"\bexecutor\x18\x0e \x01(\v2\x1a.cordon.v1.ExecutorMessageH\x00R\bexecutorB\x06\n" +
-	"\x04bodyJ\x04\b\x18\x10\x19\"\xe8\x01\n" +
+	"\x04bodyJ\x04\b\x18\x10\x19\"\x97\x02\n" +
 	"\bKeyCheck\x12\x1e\n" +
 	"\vasked_at_ns\x18\x01 \x01(\x10R\taskedAtNs\x12\x1b\n" +
 	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\x12%\n" +
 	"\x0eformat_version\x18\x03 \x01(\rR\rformatVersion\x12$\n" +
 	"\x0eanswered_at_ns\x18\x04 \x01(\x10R\fansweredAtNs\x12)\n" +
-	"\x10restart_position\x18\x05 \x01(\x04R\x0frestartPosition\x12'\n" +
+	"\x10restart_position\x18\x05 \x01(\x04R\x0frestartPosition\x12-\n" +
+	"\x13has_closure_by_half\x18\x06 \x01(\bR\x10hasClosureByHalf\x12'\n" +
 	"\x0fkey_certificate\x18\n" +
 	" \x01(\fR\x0ekeyCertificate\"*\n" +
 	"\fChangeNotice\x12\x1a\n" +

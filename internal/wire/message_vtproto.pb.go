@@ -1058,6 +1058,16 @@ func (m *KeyCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x52
 	}
+	if m.HasClosureByHalf {
+		i--
+		if m.HasClosureByHalf {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.RestartPosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestartPosition))
 		i--
@@ -3002,6 +3012,9 @@ func (m *KeyCheck) SizeVT() (n int) {
 	}
 	if m.RestartPosition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestartPosition))
+	}
+	if m.HasClosureByHalf {
+		n += 2
 	}
 	l = len(m.KeyCertificate)
 	if l > 0 {
@@ -5599,6 +5612,26 @@ func (m *KeyCheck) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasClosureByHalf", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasClosureByHalf = bool(v != 0)
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeyCertificate", wireType)
@@ -10616,6 +10649,26 @@ func (m *KeyCheck) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasClosureByHalf", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasClosureByHalf = bool(v != 0)
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeyCertificate", wireType)

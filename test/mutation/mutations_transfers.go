@@ -30,8 +30,13 @@ func init() {
 		disable("Transfer: a departed signer attests no message", departure, "registry.hasDeparted(company.Name, decoded)"),
 		{"Transfer: only a closed copy takes a forwarded verdict", message, "e.isOwnCopy() && d.options.IsForwarded", "d.options.IsForwarded"},
 		{"Transfer: a term's first block attests nothing", "internal/executor/release/attest.go", " && parent.Term == header.Term", " && parent != nil"},
-		disable("Transfer: a closed copy's version keeps the route", "internal/contract/closed_copy.go", "installed.commonProgram != nil"),
-		disable("Transfer: a follow-up stays on its channel", "internal/contract/closed_copy.go", "end != d.end"),
+		disable("Transfer: a closed copy sends nothing", "internal/contract/closed_copy.go", "e.Rules.SendsOnlyFromMajority"),
+		disable("Transfer: no follow-up arrives in format 5", "internal/contract/format4_follow_up.go", "e.Rules.SendsOnlyFromMajority"),
+		{"Transfer: half of the members are no majority", "internal/ledger/membership.go", " && !parent.GetRules().SendsOnlyFromMajority", ""},
+		disable("Transfer: a client carries no follow-up", "client/majority_rule.go", "channel.IsFollowUpNonce(sent.record.Nonce)"),
+		{"Transfer: a client asks for a closure by half", "client/majority_rule.go", "len(target.Committee) == 1", "true"},
+		disable("Transfer: a closed copy's version keeps the route", "internal/contract/format4_follow_up.go", "installed.commonProgram != nil"),
+		disable("Transfer: a follow-up stays on its channel", "internal/contract/format4_follow_up.go", "end != d.end"),
 		{"Transfer: a restored closed source sends nothing", message, "return end.HasOutboxKey(handlerKeys)", "return false"},
 	}...)
 }

@@ -55,3 +55,5 @@ All messages stay open in format 3.
 **Tests.** `TestSourceRefusesGoodsOnAChannelThatItsSignerHasLeft`, `TestSourceRefundsOnlyUnattestedMessagesAfterDeparture`, `TestRefundNeedsDepartureOrRejectionOfEverySigner`, `TestMessageThatMayBeAttestedIsNotRefunded`,
 `TestSourceRefundsWhatItsRemovedSignerCannotHaveAttested`, `TestRunningRelayRefundsSkippedMessageAfterRemoval`, `TestRemovalCountsAsRejectionOnlyOfTheRemovedSigner`.
 `TestRandomMembershipSequences` requests both kinds of refund. Its seeds 33 to 132 conserved every lot, with 1,276 applied announcements of a removal.
+
+**What remains is a limit** of [one rule for closures](../../transfers.md#one-rule-for-closures): nothing is doubled, and the members settle the message.

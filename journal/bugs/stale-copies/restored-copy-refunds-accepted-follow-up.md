@@ -13,3 +13,5 @@
 **Cost.** After a restore, a departure refunds no follow-up, even one that was never sent before.
 
 **Tests.** `TestClientRefundsNoFollowUpOfRestoredCopy`, `TestKnownBugModifiedClientRefundsFollowUpOfRestoredCopy`.
+
+**Fixed in format 5** by [one rule for closures](../../transfers.md#one-rule-for-closures), which replaced the checks in the client.

@@ -24,3 +24,5 @@ A fix needs the rule in the executors, and a record of the lost runs, which only
 
 **Tests.** `TestRestoredClosedCopyRepeatsOnlyTheSameFollowUps` gives the client a snapshot with a restart, since the simulator restores no company. Both scripts of the finder passed on real processes, in one run each.
 `TestKnownBugModifiedClientSendsGoodsOfRestoredCopyTwice` shows what remains.
+
+**Fixed in format 5** by [one rule for closures](../../transfers.md#one-rule-for-closures), which replaced the checks in the client.

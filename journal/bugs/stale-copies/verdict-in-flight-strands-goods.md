@@ -11,3 +11,5 @@ That message waits for the other signer for ever. The first copy exports no verd
 The goods are not doubled, and the members can correct the records by hand.
 
 **Test.** `TestKnownBugVerdictInFlightAtSeparateClosuresStrandsGoods` shows that such a message gets no verdict.
+
+**What remains is a limit** of [one rule for closures](../../transfers.md#one-rule-for-closures): nothing is doubled, and the members settle the message.

@@ -44,3 +44,5 @@ or if the upgrade in flight adds or deletes the channel that decides whether one
 **Format 3** is not affected, since its closed collections apply no verdict.
 
 **Tests.** `TestVersionsOfClosedCopiesSendGoodsOnOneChannel`, `TestVerdictOfFollowUpSendsOnlyOnItsChannel`.
+
+**Fixed in format 5** by [one rule for closures](../../transfers.md#one-rule-for-closures), which replaced the checks in the client.
