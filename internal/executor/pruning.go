@@ -3,6 +3,7 @@ package executor
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -21,8 +22,6 @@ const (
 	siblingPollPeriod = 500 * time.Millisecond
 	// An installation waits for the retention divided by installDelayDivisor, so that a restore can still go back that far.
 	installDelayDivisor = 8
-	// minPassedDelay covers dependents that have passed just before the base's certification.
-	minPassedDelay = 10 * time.Second
 )
 
 // pruner is a pipeline's progress toward installing one base.
@@ -38,7 +37,7 @@ type pruner struct {
 	// pollTimer runs after a request to the siblings, and pauseTimer between two steps of the installer.
 	pollTimer, pauseTimer node.Timer
 	hasJob                bool
-	// delayTimer runs once the dependents have passed the base at delayedHeight. It outlasts a state transfer.
+	// delayTimer runs once every shard and dependent has passed the base at delayedHeight. It outlasts a state transfer.
 	delayTimer    node.Timer
 	delayedHeight uint64
 	pruningRound
@@ -59,9 +58,6 @@ type pruningRound struct {
 	isDeferred bool
 	// isReadByRemoved is the last result of canRemovedMembersRead.
 	isReadByRemoved bool
-	// lateSince is the start of the round, plus the time in which a dependent lacked only a tag. tagWaitStart is zero unless one does.
-	lateSince, tagWaitStart time.Time
-	retentionSeconds        uint64
 
 	installer      *records.BaseInstaller
 	failedRevision uint64
@@ -94,14 +90,12 @@ func (p *pipeline) advancePruning() {
 		if s.target == nil && p.lacksNeededHistory() {
 			certified = p.worker.getBase()
 		}
-		s.pruningRound = pruningRound{target: certified, certifiedHeight: p.progress.scheduleHeight, lateSince: p.env.Now()}
+		s.pruningRound = pruningRound{target: certified, certifiedHeight: p.progress.scheduleHeight}
 	}
 	for s.readerIndex < len(s.readers) {
 		reader := s.readers[s.readerIndex]
-		if reader == p && p.awaitsPassedDelay() {
-			return
-		}
-		if isExempt := reader != p && reader.isUnstartable(); !isExempt && !p.checkReader(reader) {
+		isExempt := reader != p && reader.isUnstartable()
+		if reader == p && p.awaitsBackupWindow() || !isExempt && !p.checkReader(reader) {
 			if !slices.Contains(reader.pruner.waiters, p) {
 				reader.pruner.waiters = append(reader.pruner.waiters, p)
 			}
@@ -119,30 +113,49 @@ func (p *pipeline) advancePruning() {
 	}
 }
 
-// awaitsPassedDelay reports whether the dependents have passed the target so recently that a backup of another store may
-// still precede that, and starts the wait if needed. Beyond minPassedDelay, it is no longer than this process has waited for the dependents,
-// so a restart does not repeat it. A restore does not rely on a tag, so the wait for one does not count.
-func (p *pipeline) awaitsPassedDelay() bool {
-	s := &p.pruner
-	if len(s.readers) == 1 || s.target.Height == p.worker.getBase().GetHeight() {
+// awaitsBackupWindow runs once the dependents have passed the target. It reports whether a recent backup of another store
+// may still precede that or the target itself, and starts the wait if needed. The start is stored, so a restart neither repeats nor ends the wait.
+func (p *pipeline) awaitsBackupWindow() bool {
+	s, w := &p.pruner, p.worker
+	switch {
+	case s.target.Height == w.getBase().GetHeight():
 		return false
+	case s.delayedHeight == s.target.Height:
+		return s.delayTimer.IsRunning()
+	case p.storedCheckpointHeight < s.certifiedHeight || !p.checkSiblings(p, s.certifiedHeight):
+		return true
 	}
-	if s.delayedHeight != s.target.Height {
-		s.delayedHeight = s.target.Height
-		lateSeconds := uint64(max(p.env.Now().Sub(s.lateSince), minPassedDelay) / time.Second)
-		s.delayTimer.Reset(time.Duration(min(lateSeconds, s.retentionSeconds/installDelayDivisor)) * time.Second)
-	}
-	return s.delayTimer.IsRunning()
+	height, lastHeight, now := s.target.Height, p.progress.height, p.env.Now()
+	var delay time.Duration
+	s.hasJob = true
+	p.runRepeatableJob(func() error {
+		last, err := w.loadRecordWithoutWrites(lastHeight)
+		if err != nil {
+			return err
+		}
+		passedAt, err := w.store.MarkBasePassed(uint64(w.collection.ID), height, now)
+		windowSeconds := min(last.ParsedHeader.VersionRetention.GetSeconds()/installDelayDivisor, math.MaxInt32)
+		delay = time.Duration(windowSeconds)*time.Second - now.Sub(passedAt)
+		return err
+	}, func(failedRevision uint64) {
+		if s.hasJob = false; failedRevision != 0 {
+			s.pauseTimer.Reset(siblingPollPeriod)
+			return
+		}
+		s.delayedHeight = height
+		s.delayTimer.Reset(max(delay, 0))
+	})
+	return true
 }
 
-// recordTagWait takes the result of each check of a reader.
-func (r *pruningRound) recordTagWait(now time.Time, lacksOnlyTag bool) {
-	if !r.tagWaitStart.IsZero() {
-		r.lateSince, r.tagWaitStart = r.lateSince.Add(now.Sub(r.tagWaitStart)), time.Time{}
+// checkSiblings reports whether reader has a stable checkpoint at height or later on every other shard, and otherwise asks those.
+func (p *pipeline) checkSiblings(reader *pipeline, height uint64) bool {
+	shards := reader.listShardsBefore(height)
+	if len(shards) > 0 && !p.pruner.pollTimer.IsRunning() {
+		p.pruner.pollTimer.Reset(siblingPollPeriod)
+		reader.requestCheckpoints(shards)
 	}
-	if lacksOnlyTag {
-		r.tagWaitStart = now
-	}
+	return len(shards) == 0
 }
 
 // isUnstartable reports whether the collection has no block and can never get one. It then reads nothing, and has no checkpoint to wait for.
@@ -155,18 +168,12 @@ func (p *pipeline) isUnstartable() bool {
 func (p *pipeline) checkReader(reader *pipeline) bool {
 	s := &p.pruner
 	if s.hasPassed {
-		shards := reader.listShardsBefore(s.checkedHeight)
-		if len(shards) > 0 && !s.pollTimer.IsRunning() {
-			s.pollTimer.Reset(siblingPollPeriod)
-			reader.requestCheckpoints(shards)
-		}
-		return len(shards) == 0
+		return p.checkSiblings(reader, s.checkedHeight)
 	}
 	if height := reader.storedCheckpointHeight; height > s.checkedHeight && (reader != p || height >= s.certifiedHeight) {
 		target, lastHeight, hasPassed, isDeferred, isReadByRemoved := s.target, p.progress.height, false, false, false
 		precedingHeight := min(p.tagHistory.findPrecedingHeight(reader.worker.collection.ID, height), lastHeight)
 		sighting, passedHeight := p.tagHistory.findFirstSighting(reader.worker.collection.ID, target.Base.Height), height
-		retentionSeconds, lacksOnlyTag := uint64(0), false
 		s.hasJob, s.checkedHeight = true, height
 		p.runRepeatableJob(func() error {
 			header, err := reader.worker.loadHeaderWithVector(height)
@@ -174,16 +181,12 @@ func (p *pipeline) checkReader(reader *pipeline) bool {
 				return err
 			}
 			last, err := p.worker.loadRecordWithoutWrites(lastHeight)
-			if err == nil {
-				retentionSeconds = last.ParsedHeader.VersionRetention.GetSeconds()
-			}
 			if w := p.worker; err == nil && reader == p {
 				isDeferred, err = export.IsBaseDeferred(w.store, w.directory, w.collection, last.ParsedHeader, target)
 			}
 			isReadByRemoved = err == nil && reader != p && p.worker.canRemovedMembersRead(header, last.ParsedHeader)
 			if err == nil && !isDeferred {
 				hasPassed, err = p.worker.hasPassedBase(header, last.ParsedHeader, precedingHeight, target)
-				lacksOnlyTag = !hasPassed && reader != p && p.worker.mayHavePassedBase(header, last.ParsedHeader, target)
 			}
 			if hasPassed && sighting.readerHeight < height && p.worker.hasPassedAtSighting(reader.worker, last.ParsedHeader, sighting) {
 				passedHeight = sighting.readerHeight
@@ -191,8 +194,7 @@ func (p *pipeline) checkReader(reader *pipeline) bool {
 			return err
 		}, func(uint64) {
 			s.hasJob, s.hasPassed, s.isDeferred, s.isReadByRemoved = false, hasPassed, isDeferred, isReadByRemoved
-			s.passedHeight, s.retentionSeconds = passedHeight, retentionSeconds
-			s.recordTagWait(p.env.Now(), lacksOnlyTag)
+			s.passedHeight = passedHeight
 			p.advance()
 		})
 	}
@@ -221,7 +223,7 @@ func (w *worker) hasEntryAfterBase(header *ledger.Header, base *wire.Snapshot) b
 }
 
 // mayHavePassedBase is hasPassedBase for a dependent, with only the timestamps as evidence of the order of the two logs.
-// The deletion does not rely on those. It waits for them so that a restore by v0.3.0 accepts the dependent's checkpoint.
+// The deletion does not rely on those. It waits for them because a restore accepts the dependent's checkpoint by them.
 func (w *worker) mayHavePassedBase(header, last *ledger.Header, base *wire.Snapshot) bool {
 	return w.hasEntryAfterBase(header, base) || isAfterScheduling(header, header, last, base) && !w.mayBeReadAfter(header, last)
 }
@@ -422,10 +424,13 @@ func (p *pipeline) listPruningBlockers() (names []string) {
 	if !s.hasPassed && s.isReadByRemoved {
 		return []string{"the removed members that can read them in " + reader.worker.collection.Name + "; remove them from that collection too, or close it"}
 	}
-	if !s.hasPassed {
+	awaitedHeight := s.checkedHeight
+	if reader == p && s.delayedHeight != s.target.Height && p.storedCheckpointHeight >= s.certifiedHeight && !p.lacksNeededHistory() {
+		awaitedHeight = s.certifiedHeight
+	} else if !s.hasPassed {
 		return []string{"a checkpoint of " + reader.worker.collection.Name}
 	}
-	for _, shard := range reader.listShardsBefore(s.checkedHeight) {
+	for _, shard := range reader.listShardsBefore(awaitedHeight) {
 		names = append(names, fmt.Sprintf("%s on shard %d", reader.worker.collection.Name, shard))
 	}
 	return names

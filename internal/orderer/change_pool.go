@@ -31,6 +31,8 @@ type changePool struct {
 	// changes is ordered by ledger.CompareChanges, and has at most maxOfferedApprovals for each sender.
 	changes []*offeredChange
 	timer   node.Timer
+	// awaitsOffers means that lacksCurrentOffers has deferred a proposal.
+	awaitsOffers bool
 }
 
 func newChangePool(v *voter) *changePool {
@@ -74,6 +76,9 @@ func (p *changePool) handleOffer(from ledger.NodeID, offer *wire.ChangeApprovals
 	}
 	if p.update(); p.hasReadyChange() {
 		p.startMembershipChanges()
+		p.voter.replica.Advance()
+	} else if p.awaitsOffers {
+		p.awaitsOffers = false
 		p.voter.replica.Advance()
 	}
 	if from != p.voter.log.self && p.countSplits() > splitCount {
@@ -163,13 +168,33 @@ func (p *changePool) hasEnoughOffers(offered *offeredChange) bool {
 	return len(p.listMissingApprovers(offered)) == 0
 }
 
-// listMissingApprovers returns the approvers with a cluster in which fewer than 2f+1 orderers offer the change.
-func (p *changePool) listMissingApprovers(offered *offeredChange) (missing []ledger.CompanyID) {
-	log := p.voter.log
+func (c *offeredChange) countSendersByCluster() map[ledger.ClusterID]int {
 	senderCounts := map[ledger.ClusterID]int{}
-	for sender := range offered.senders { // The counts do not depend on the order.
+	for sender := range c.senders { // The counts do not depend on the order.
 		senderCounts[sender.Cluster()]++
 	}
+	return senderCounts
+}
+
+// lacksCurrentOffers reports whether change, which may be nil, is a retention that no honest orderer of some approver is known to offer.
+// The signature of a replaced retention stays valid. An honest leader has 2f+1 offers of each cluster, so f+1 are honest and reach every voter.
+func (p *changePool) lacksCurrentOffers(change *ledger.Change) bool {
+	if change == nil || change.GetVersionRetention() == nil {
+		return false
+	}
+	log, isOffering := p.voter.log, map[ledger.CompanyID]bool{}
+	if index, found := p.findChange(change); found {
+		for cluster, count := range p.changes[index].countSendersByCluster() { // The result does not depend on the order.
+			isOffering[cluster.Company] = isOffering[cluster.Company] || count > log.directory.OrdererFaults
+		}
+	}
+	p.awaitsOffers = slices.ContainsFunc(change.ListApprovers(log.committee.Members), func(company ledger.CompanyID) bool { return !isOffering[company] })
+	return p.awaitsOffers
+}
+
+// listMissingApprovers returns the approvers with a cluster in which fewer than 2f+1 orderers offer the change.
+func (p *changePool) listMissingApprovers(offered *offeredChange) (missing []ledger.CompanyID) {
+	log, senderCounts := p.voter.log, offered.countSendersByCluster()
 	for _, company := range offered.ListApprovers(log.committee.Members) {
 		for shard := range log.directory.ShardCount {
 			if senderCounts[ledger.ClusterID{Company: company, Shard: shard}] <= 2*log.directory.OrdererFaults {

@@ -138,8 +138,10 @@ func (w *World) startClosure(c *chain, _ ledger.CompanyID) func() error {
 // buildMembershipChange returns nil if the operator of approver would be refused.
 func (w *World) buildMembershipChange(c *chain, approver ledger.CompanyID, closes bool, omitted ...ledger.CompanyID) *ledger.MembershipChange {
 	member := w.GetOperator(approver).Member
-	change, err := member.BuildMembershipChange(member.Directory.FindCollection(c.collection.ID), omitted, closes)
-	if err != nil {
+	collection := member.Directory.FindCollection(c.collection.ID)
+	change, err := member.BuildMembershipChange(collection, omitted, closes)
+	// "cordon collection close" refuses to close only one collection of a cycle.
+	if err != nil || closes && len(member.ListOpenCycle(collection, change)) > 0 {
 		return nil
 	}
 	return change

@@ -292,6 +292,9 @@ type HistoryState struct {
 	ErasedPosition uint64 `protobuf:"varint,5,opt,name=erased_position,json=erasedPosition,proto3" json:"erased_position,omitempty"`
 	// One entry for each dependent at the last release. Version 0.3.0 stores none, and keeps those of an earlier base.
 	ReaderHeights []*ReaderHeight `protobuf:"bytes,6,rep,name=reader_heights,json=readerHeights,proto3" json:"reader_heights,omitempty"`
+	// The last base that every shard and every dependent was found to have passed, and this machine's Unix time of that.
+	PassedHeight  uint64 `protobuf:"varint,7,opt,name=passed_height,json=passedHeight,proto3" json:"passed_height,omitempty"`
+	PassedAtNs    int64  `protobuf:"varint,8,opt,name=passed_at_ns,json=passedAtNs,proto3" json:"passed_at_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +369,20 @@ func (x *HistoryState) GetReaderHeights() []*ReaderHeight {
 		return x.ReaderHeights
 	}
 	return nil
+}
+
+func (x *HistoryState) GetPassedHeight() uint64 {
+	if x != nil {
+		return x.PassedHeight
+	}
+	return 0
+}
+
+func (x *HistoryState) GetPassedAtNs() int64 {
+	if x != nil {
+		return x.PassedAtNs
+	}
+	return 0
 }
 
 // ReaderHeight says that no block of reader after height reads below the base at base_height.
@@ -906,7 +923,7 @@ const file_cordon_v1_snapshot_proto_rawDesc = "" +
 	"\x04cost\x18\x02 \x01(\x04R\x04cost\x12\x19\n" +
 	"\bnext_key\x18\x03 \x01(\fR\anextKey\x12#\n" +
 	"\rnext_position\x18\x04 \x01(\x04R\fnextPosition\x12\x17\n" +
-	"\alog_end\x18\x05 \x01(\x03R\x06logEnd\"\x9a\x02\n" +
+	"\alog_end\x18\x05 \x01(\x03R\x06logEnd\"\xe1\x02\n" +
 	"\fHistoryState\x12'\n" +
 	"\x03gap\x18\x01 \x01(\v2\x15.cordon.v1.HistoryGapR\x03gap\x122\n" +
 	"\n" +
@@ -914,7 +931,10 @@ const file_cordon_v1_snapshot_proto_rawDesc = "" +
 	"\tlog_start\x18\x03 \x01(\x03R\blogStart\x12'\n" +
 	"\x0freleased_height\x18\x04 \x01(\x04R\x0ereleasedHeight\x12'\n" +
 	"\x0ferased_position\x18\x05 \x01(\x04R\x0eerasedPosition\x12>\n" +
-	"\x0ereader_heights\x18\x06 \x03(\v2\x17.cordon.v1.ReaderHeightR\rreaderHeights\"_\n" +
+	"\x0ereader_heights\x18\x06 \x03(\v2\x17.cordon.v1.ReaderHeightR\rreaderHeights\x12#\n" +
+	"\rpassed_height\x18\a \x01(\x04R\fpassedHeight\x12 \n" +
+	"\fpassed_at_ns\x18\b \x01(\x03R\n" +
+	"passedAtNs\"_\n" +
 	"\fReaderHeight\x12\x16\n" +
 	"\x06reader\x18\x01 \x01(\x06R\x06reader\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1f\n" +

@@ -254,6 +254,16 @@ func (m *HistoryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PassedAtNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedAtNs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.PassedHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedHeight))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.ReaderHeights) > 0 {
 		for iNdEx := len(m.ReaderHeights) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.ReaderHeights[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -883,6 +893,12 @@ func (m *HistoryState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.PassedHeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PassedHeight))
+	}
+	if m.PassedAtNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PassedAtNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1828,6 +1844,44 @@ func (m *HistoryState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedHeight", wireType)
+			}
+			m.PassedHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedHeight |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedAtNs", wireType)
+			}
+			m.PassedAtNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedAtNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3690,6 +3744,44 @@ func (m *HistoryState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedHeight", wireType)
+			}
+			m.PassedHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedHeight |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedAtNs", wireType)
+			}
+			m.PassedAtNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedAtNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -17,6 +17,8 @@ func init() {
 		mutation{"Membership: an omitted member gets no later block", "internal/consensus/archive.go", "if a.isOmitted(from) {", "if false {"},
 		mutation{"Membership: a cycle closes together", ordererFile, "!log.hasApprovedClosure() || ", ""},
 		mutation{"Membership: omitted members hold back deletions", "internal/executor/pruning.go", "unawareCount >= ledger.MinOmittingQuorum", "unawareCount < 0"},
+		mutation{"Retention: voters require current offers", "internal/orderer/change_pool.go", "count > log.directory.OrdererFaults", "count > 0"},
+		mutation{"Retention: the backup window follows the last shard", "internal/executor/pruning.go", " || !p.checkSiblings(p, s.certifiedHeight)", ""},
 		mutation{"Retention: an unreadable dependent needs a tag", "internal/executor/pruning.go", "min(p.tagHistory.findPrecedingHeight(reader.worker.collection.ID, height), lastHeight)", "lastHeight"},
 		mutation{"Retention: one peer's word skips no version", "internal/executor/statesync/oldest_origin.go", "len(bases) == 0 || isUnanimous", "len(bases) == 0 || isUnanimous || true"},
 		mutation{"Retention: a transfer skips only deleted records", "internal/executor/statesync/catch_up.go", "r.continueFromOldestOrigin(c, certified)", "r.fetchSnapshot(c, certified, r.retryAfterAbandonment)"},

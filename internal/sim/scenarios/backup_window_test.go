@@ -3,6 +3,7 @@ package scenarios
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -20,7 +22,7 @@ const (
 )
 
 // See journal/bugs/irreplaceable-base/late-dependent-shortens-backup-window.md.
-func TestKnownBugLateDependentShortensBackupWindow(t *testing.T) {
+func TestLateDependentKeepsBackupWindow(t *testing.T) {
 	t.Parallel()
 	s := startRetainedDependency(t)
 	s.requireNoError(s.RunUntil(time.Hour, "a base", func() bool { return s.getErasedPosition(s.FindCollection("a+b")) > 0 }))
@@ -28,13 +30,33 @@ func TestKnownBugLateDependentShortensBackupWindow(t *testing.T) {
 	installTime := s.Network.GetElapsed()
 	const pattern = `collection "a": the retention has deleted versions`
 
-	// A dependent that is late by more than backupWindow causes the full second wait, unless the executor restarts.
-	require.NoError(t, restoreBesideLateDependent(t, installTime+time.Minute, backupWindow-5*time.Second, false))
-	require.ExpectFailure(t, restoreBesideLateDependent(t, installTime+time.Minute, 15*time.Second, true), pattern)
+	for _, resumeTime := range []time.Duration{installTime + time.Minute, installTime - backupWindow/2} {
+		for _, restartsExecutor := range []bool{false, true} {
+			require.NoError(t, restoreBesideLateDependent(t, resumeTime, backupWindow-5*time.Second, restartsExecutor))
+		}
+	}
+	// The restart does not prolong the wait either.
+	if err := restoreBesideLateDependent(t, installTime-backupWindow/2, backupWindow*3/2, true); err == nil || !strings.Contains(err.Error(), pattern) {
+		t.Errorf("the restore of backups that span more than the window has the error %v, expected %q", err, pattern)
+	}
+}
 
-	// After a dependent that is late by half of backupWindow, both waits end together.
-	require.NoError(t, restoreBesideLateDependent(t, installTime-backupWindow/2, backupWindow/2-5*time.Second, false))
-	require.ExpectFailure(t, restoreBesideLateDependent(t, installTime-backupWindow/2, backupWindow/2+5*time.Second, false), pattern)
+// The second shard's executors lag until long after the first shard has certified a base.
+func TestLaggingShardKeepsBackupWindow(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, sim.NewTopology(2, 0, 0, 0, "a"))
+	collection, lagging := s.FindCollection("a"), s.GetNode(ledger.ClusterID{Company: 1, Shard: 1}.Executor(0))
+	s.startNodes()
+	s.setVersionRetention(collection, backupRetention)
+	s.requireApplied(s.submitAdd(1, collection, 0))
+	s.passCheckpoints(collection, 1)
+	s.isDropped = func(to ledger.NodeID, message *wire.Message) bool { return to == lagging.ID && hasDelivery(message) }
+	s.runFor(2 * backupRetention)
+	earlierStore := lagging.Store.Clone()
+	s.isDropped = nil
+	s.runFor(backupWindow - 5*time.Second)
+	require.NoError(t, s.planRestoreWithStore(collection, lagging.ID, earlierStore))
+	s.requireNoError(s.RunUntil(backupRetention, "a base", func() bool { return s.getErasedPosition(collection) > 0 }))
 }
 
 // startRetainedDependency starts two shards per company, on which a has read a+b, whose retention is backupRetention.
@@ -50,7 +72,7 @@ func startRetainedDependency(t *testing.T) *scenario {
 
 // restoreBesideLateDependent delays the dependent at the executors until the simulated time resumeTime, and then backs up the
 // second shard's. The other stores' backups follow after backupSpan. If restartsExecutor is set, the first shard's executor
-// restarts at resumeTime. It returns the error of the dependent's restore plan.
+// restarts at resumeTime and in the middle of that span. It returns the error of the dependent's restore plan.
 func restoreBesideLateDependent(t *testing.T, resumeTime, backupSpan time.Duration, restartsExecutor bool) error {
 	s := startRetainedDependency(t)
 	dependent, secondExecutor := s.FindCollection("a"), s.GetNode(ledger.ClusterID{Company: 1, Shard: 1}.Executor(0))
@@ -60,18 +82,25 @@ func restoreBesideLateDependent(t *testing.T, resumeTime, backupSpan time.Durati
 	s.runFor(resumeTime - s.Network.GetElapsed())
 	earlierStore := secondExecutor.Store.Clone()
 	s.isDropped = nil
-	if n := s.GetNode(firstCluster.Executor(0)); restartsExecutor {
-		n.Crash(sim.KillProcess)
-		n.Restart()
+	for range 2 {
+		if n := s.GetNode(firstCluster.Executor(0)); restartsExecutor {
+			n.Crash(sim.KillProcess)
+			n.Restart()
+		}
+		s.runFor(backupSpan / 2)
 	}
-	s.runFor(backupSpan)
+	return s.planRestoreWithStore(dependent, secondExecutor.ID, earlierStore)
+}
+
+// planRestoreWithStore returns the error of the first company's restore plan from current backups, and from earlierStore for executor.
+func (s *scenario) planRestoreWithStore(collection *ledger.Collection, executor ledger.NodeID, earlierStore *memorykv.Store) error {
 	backup := s.backUpTiers(1, ledger.RoleExecutor, ledger.RoleOrderer)
-	backup[secondExecutor.ID] = earlierStore
+	backup[executor] = earlierStore
 	directory := s.GetOperator(1).Member.Directory
 	var reports []restoreplan.Report
 	for _, id := range slices.Sorted(maps.Keys(backup)) {
 		reports = append(reports, buildStoreReport(id, backup[id], directory, false))
 	}
-	_, err := restoreplan.Build(directory, dependent, reports)
+	_, err := restoreplan.Build(directory, collection, reports)
 	return err
 }

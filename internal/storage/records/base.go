@@ -3,6 +3,7 @@ package records
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -55,6 +56,15 @@ func (s *Store) ReleaseBase(collection, height uint64, readerHeights []*wire.Rea
 	return s.findCollection(collection).updateHistory(func(history *wire.HistoryState) {
 		history.ReleasedHeight, history.ReaderHeights = height, readerHeights
 	})
+}
+
+// MarkBasePassed returns the time of the first call for the base at height, which is durable. It replaces a time after now.
+func (s *Store) MarkBasePassed(collection, height uint64, now time.Time) (passedAt time.Time, err error) {
+	c := s.findCollection(collection)
+	if history := c.view.Load().history; history.GetPassedHeight() == height && history.PassedAtNs <= now.UnixNano() {
+		return time.Unix(0, history.PassedAtNs), nil
+	}
+	return now, c.updateHistory(func(history *wire.HistoryState) { history.PassedHeight, history.PassedAtNs = height, now.UnixNano() })
 }
 
 // updateHistory durably applies change, which must keep the gap, to a copy of the history state.

@@ -16,6 +16,11 @@
 In the run without revision 2 they must commit revision 1, since a quorum must progress without one member. They therefore commit it in the other run too. Requiring the company's vote on that block only moves the last
 moment of a withdrawal to that vote, which a leader can also hold back. Only the commit of a later revision ends an earlier one. `cordon collection retain` and the manual say so, and claim no withdrawal.
 
-**Cost.** None.
+**That argument was wrong.** It assumes that a quorum must commit a retention without the company, but an honest leader already waited for every approver's current offers. Since v0.5.0 a voter requires f+1 of
+them from one cluster of each approver, which one faulty orderer cannot supply. An offer that honest orderers have sent still counts until its replacement arrives.
 
-**Tests.** `TestReplacedRetentionDoesNotCommit`, `TestRetainStatesThatAnEarlierRevisionCanApply`, and `TestKnownBugFaultyLeaderCommitsReplacedRetention` for the limit.
+An expiry of the offers was built and dropped. The fear was endless leader changes while an approver is down and only some voters remember its offers. But replacing a leader for its inaction takes a quorum that could also vote for the change.
+
+**Cost.** While an approver is down, a leader that still has its offers can lose its term.
+
+**Tests.** `TestReplacedRetentionDoesNotCommit`, `TestRetainStatesThatAnEarlierRevisionCanApply`, `TestFaultyLeaderCannotCommitReplacedRetention` and `TestRetentionWaitsForStoppedApproverUnderOneLeader`.

@@ -15,8 +15,11 @@ The time in which a dependent lacks only a tag does not count, since a restore t
 After a restart the dependents have already passed, so the second wait is now only those 10 s.
 
 **Limit.** The two waits leave about a sixteenth of the retention after a dependent that passes within the first eighth. A restart during the second wait ends it, and leaves 10 s.
-`TestKnownBugLateDependentShortensBackupWindow` shows both with a retention of 16 minutes: the restore refuses backups that are 65 s apart, and 15 s apart after a restart.
+A test showed both with a retention of 16 minutes: the restore refuses backups that are 65 s apart, and 15 s apart after a restart.
 A collection's own base has no second wait. An executor that has lagged by more than an eighth installs it as soon as it has caught up, so that another shard's backup from 15 s earlier did not fit either. No test shows that case.
+
+**Second fix,** in v0.5.0. The executor stores the time at which the last dependent and the last shard had passed the base, and installs it a whole eighth later. A restart neither repeats nor ends that wait,
+so the estimate of how late the dependents were is gone. `TestLateDependentKeepsBackupWindow` and `TestLaggingShardKeepsBackupWindow` fail without it.
 
 **Cost.** A late dependent delays the erasure by up to an eighth of the retention more.
 
