@@ -36,10 +36,11 @@ func compileProposal(approved Contract, isInstalled func() bool) (*script.Progra
 	err := script.CheckSourceText(approved.Name, approved.Source)
 	if err == nil {
 		program, failure := contract.Compile(approved.Name, approved.Source, &script.Budget{Steps: script.MaxSteps})
-		if failure == nil {
+		if failure != nil {
+			err = failure
+		} else if err = program.CheckDeclarations(); err == nil || isInstalled() {
 			return program, nil
 		}
-		err = failure
 	}
 	program, failure := contract.CompileInstalled(approved.Name, &wire.ContractVersion{}, approved.Source)
 	if failure == nil && isInstalled() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -68,5 +69,22 @@ func TestApprovalIsUnknownAfterItsTentativeStep(t *testing.T) {
 			}
 		}
 		t.Run(fmt.Sprint(reviewedPosition), func(t *testing.T) { runSimulated(t, confirmAndResolve) })
+	}
+}
+
+func TestMisspelledListOfPrefixesIsNotApproved(t *testing.T) {
+	for source, expected := range map[string]string{
+		`PROTECTED_PREFIX = ["x/"]`: "rename it to PROTECTED_PREFIXES", `protected_prefixes = ["x/"]`: "rename it to PROTECTED_PREFIXES",
+		`PORTECTED_PREFIXES = ["x/"]`: "rename it to PROTECTED_PREFIXES", `PROTECTED_KEYS = ["x/"]`: "rename it to PROTECTED_PREFIXES",
+		"PROTECTED_PREFIXES = ['x/']\nPURGABLE_PREFIXES = ['x/']":          "rename it to PURGEABLE_PREFIXES",
+		"PROTECTED_PREFIX = 'x/'\nPROTECTED_PREFIXES = [PROTECTED_PREFIX]": "", "PROTECTED_STATES = ['held']\nSTATES = PROTECTED_STATES": "",
+		"def protect(): pass": "", `PREFIXES = ["x/"]`: "",
+	} {
+		_, err := compileProposal(Contract{Name: "c", Source: []byte(source)}, func() bool { return false })
+		if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
+			t.Errorf("the source %q has the error %v, expected %q", source, err, expected)
+		}
+		// The approval of the installed source withdraws a proposal.
+		require.Value(compileProposal(Contract{Name: "c", Source: []byte(source)}, func() bool { return true }))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"strings"
 	"time"
 
 	"pinegate.example/cordon/internal/query"
@@ -93,7 +94,7 @@ type Query struct {
 	// PageTimeout, if positive, bounds the wait for each answer, and not the whole query.
 	// It restarts when the shard answers that other queries used up the work of a block.
 	PageTimeout time.Duration
-	// Start and End restrict a scan to the keys from Start and below End. Each may be empty.
+	// Start and End restrict a scan to the keys from Start and below End. Each is empty, or a whole key with the prefix.
 	Start, End string
 	// IsReversed makes a scan return the same records from the highest key down.
 	IsReversed bool
@@ -182,6 +183,11 @@ func (c *Client) GetScanPage(ctx context.Context, selection Query, prefix string
 }
 
 func (c *Client) startScan(selection Query, prefix string) (*itemSource[Record], error) {
+	for _, bound := range []string{selection.Start, selection.End} {
+		if bound != "" && !strings.HasPrefix(bound, prefix) {
+			return nil, newInvalidQueryError(errors.New("the start and the end of a scan are whole keys, so each must begin with the prefix"))
+		}
+	}
 	kind := "scan"
 	if selection.Start != "" || selection.End != "" {
 		kind = fmt.Sprintf("scan %q %q", selection.Start, selection.End)

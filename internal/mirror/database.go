@@ -157,7 +157,14 @@ func (d *Database) openSQLite(path string) error {
 		d.eraser = &sqliteEraser{connections: d.connections}
 		d.eraser.checkpointer, err = sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path}).String())
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	// VACUUM copies the whole database to a temporary file, which must stay on this volume. The setting applies to the whole process.
+	if _, err = d.connections.Exec("PRAGMA temp_store_directory = '" + strings.ReplaceAll(filepath.Dir(path), "'", "''") + "'"); err != nil {
+		return errors.Join(err, d.Close())
+	}
+	return nil
 }
 
 // Close closes the connections.

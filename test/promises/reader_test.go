@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"pinegate.example/cordon/client"
@@ -44,8 +45,8 @@ func (w *worker) runRandomQuery(s *session) {
 		if q.Key = drawElement(w.Rand, prefixes...); q.Key == "" || q.Key == "row/1" {
 			limit *= 15
 		}
-		// A bound may be outside the prefix, or no key.
-		bounds := []string{w.drawAnyKey(), q.Key + drawElement(w.Rand, "1", "2", "37", "5")}
+		// A bound has the prefix, and may be no key.
+		bounds := []string{q.Key + strings.TrimPrefix(w.drawAnyKey(), q.Key), q.Key + drawElement(w.Rand, "1", "2", "37", "5")}
 		if slices.Sort(bounds); w.drawOneIn(2) {
 			q.StartKey, q.EndKey = drawElement(w.Rand, "", bounds[0]), drawElement(w.Rand, "", bounds[1])
 		}

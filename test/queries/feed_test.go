@@ -16,7 +16,7 @@ import (
 
 func (c *consortium) testRanges(t *testing.T) {
 	ctx := newContext(t)
-	for index, bounds := range slices.Repeat([][2]string{{}, {"lot/101", "lot/302"}, {"", "lot/003"}, {"lot/390", ""}, {"a", "z"}, {"m", ""}, {"lot/2", "lot/1"}}, 2) {
+	for index, bounds := range slices.Repeat([][2]string{{}, {"lot/101", "lot/302"}, {"", "lot/003"}, {"lot/390", ""}, {"lot/", "lot/z"}, {"lot/m", ""}, {"lot/2", "lot/1"}}, 2) {
 		query := client.Query{Collection: shared, Start: bounds[0], End: bounds[1], IsReversed: index%2 == 1}
 		expected := slices.DeleteFunc(c.listRecords("lot/", math.MaxUint64), func(record client.Record) bool {
 			return record.Key < query.Start || query.End != "" && record.Key >= query.End

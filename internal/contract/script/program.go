@@ -50,6 +50,8 @@ type Program struct {
 	source      string
 	entryPoints map[string]entryPoint
 	handlers    map[Handler]entryPoint
+	// variableNames holds the globals that are not functions, sorted.
+	variableNames []string
 }
 
 type entryPoint struct{ declareKeys, run *starlark.Function }
@@ -76,6 +78,9 @@ func Compile(fileName string, source []byte, budget *Budget) (*Program, *Error) 
 		}
 		for _, name := range names {
 			p.addEntryPoint(globals, name)
+			if _, isFunction := globals[name].(*starlark.Function); !isFunction {
+				p.variableNames = append(p.variableNames, name)
+			}
 		}
 		p.separateHandlers()
 		p.Functions = slices.Sorted(maps.Keys(p.entryPoints))

@@ -1,6 +1,7 @@
 package testrunner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,6 +86,9 @@ func RunTests(ctx context.Context, path string, filter *regexp.Regexp) ([]Result
 	program, failure := script.Compile(path, source, &script.Budget{Steps: script.MaxSteps - contract.ApprovalSteps})
 	if failure != nil {
 		return nil, failure
+	}
+	if err := cmp.Or(program.PurgeableError, program.CheckDeclarations()); err != nil {
+		return nil, err
 	}
 	testPath := strings.TrimSuffix(path, sourceSuffix) + testSuffix
 	tests, err := loadTests(ctx, testPath)

@@ -20,6 +20,9 @@ func SaveConsortium(parentDirectory string, spec provision.Spec, consortium *pro
 		if err := directories[index].setMember(member, spec, getAddress); err != nil {
 			return err
 		}
+		for name, collection := range directories[index].state.Collections {
+			collection.Offer.GenesisRoots = consortium.GenesisRoots[name]
+		}
 	}
 	for _, nodeConfig := range consortium.Nodes {
 		if err := directories[ledger.NodeID(nodeConfig.Node).Cluster().Company-1].storeUpdateKey(nodeConfig); err != nil {

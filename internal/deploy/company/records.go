@@ -46,6 +46,10 @@ func (d *Directory) ImportRecords(ctx context.Context, collection string, source
 			return errors.New("the files have no records; a collection that starts empty needs no import")
 		}
 		if state != nil && state.acceptsGenesisRoots(roots) {
+			if len(state.Offer.GenesisRoots) == 0 {
+				d.warnings = append(d.warnings, fmt.Sprintf("collection %q already exists, so this adds no record to it; executors accept only the records with which it started, "+
+					"and refuse the next update otherwise; to discard the import, delete %s", collection, d.getRecordsPath(collection)))
+			}
 			return nil // A partner may have signed the offer.
 		}
 		if isSigned {

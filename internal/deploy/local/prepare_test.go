@@ -10,6 +10,7 @@ import (
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/deploy/company"
 	"pinegate.example/cordon/internal/deploy/genesis"
 	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/deploy/provision"
@@ -139,5 +140,27 @@ func BenchmarkPrepare(b *testing.B) {
 	for b.Loop() {
 		_, err := local.Prepare(b.Context(), b.TempDir(), spec, options)
 		require.NoError(b, err)
+	}
+}
+
+type silentProgress struct{}
+
+func (silentProgress) AddRead(int64)  {}
+func (silentProgress) FinishReading() {}
+
+func TestPreparedCollectionAcceptsOnlyTheImportOfItsOwnRecords(t *testing.T) {
+	options := local.Options{Sources: map[string]genesis.Source{"all": newCountingSource(3, 1)}}
+	deployment := require.Value(local.Prepare(t.Context(), t.TempDir(), newSmallSpec(2), options))
+	directory := require.Value(company.Open(deployment.GetCompanyDirectory("a")))
+	defer directory.Close()
+	for _, test := range []struct {
+		collection  string
+		recordCount int
+		isAccepted  bool
+	}{{"a", 3, false}, {"all", 4, false}, {"all", 3, true}} {
+		_, _, err := directory.ImportRecords(t.Context(), test.collection, newCountingSource(test.recordCount, 1), silentProgress{})
+		if (err == nil) != test.isAccepted || err != nil && !strings.Contains(err.Error(), "already signed") {
+			t.Errorf("the import of %d records into %s has the error %v", test.recordCount, test.collection, err)
+		}
 	}
 }

@@ -36,6 +36,8 @@ type Consortium struct {
 	Members []*Member
 	// Nodes is in the order of Members, and then of Parameters.ListCompanyNodes.
 	Nodes []*wire.NodeConfig
+	// GenesisRoots holds one root per shard, by the name of each collection.
+	GenesisRoots map[string][]ledger.Hash
 }
 
 // GetMember returns the company with the given ID, which must exist.
@@ -60,7 +62,7 @@ func ProvisionConsortium(env Environment, spec Spec, options Options) (*Consorti
 	if err != nil {
 		return nil, err
 	}
-	consortium := &Consortium{Parameters: spec.GetParameters(options.ConsortiumID)}
+	consortium := &Consortium{Parameters: spec.GetParameters(options.ConsortiumID), GenesisRoots: map[string][]ledger.Hash{}}
 	parties := make(map[string]*party, len(spec.Companies))
 	var manifests []*wire.Company
 	for _, name := range spec.Companies {
@@ -80,6 +82,7 @@ func ProvisionConsortium(env Environment, spec Spec, options Options) (*Consorti
 		if terms.GenesisRoots, err = options.getGenesisRoots(collection.Name, spec.ShardCount); err != nil {
 			return nil, err
 		}
+		consortium.GenesisRoots[collection.Name] = terms.GenesisRoots
 		var members []*party
 		for _, name := range collection.Members {
 			members = append(members, parties[name])
