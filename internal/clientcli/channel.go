@@ -106,14 +106,16 @@ func RunRelay(ctx context.Context, stderr io.Writer, options Options) error {
 	defer queuedLog.Close()
 	logger := slog.New(slog.NewTextHandler(queuedLog, nil))
 	logger.Info("relaying", "company", ledger.GetCompany())
-	ledger.Relay(ctx, func(message client.Message, err error) {
-		if err == nil {
-			logger.Info("settled", "collection", message.Collection, "id", message.ID)
-		} else {
-			logger.Warn("will retry", "collection", message.Collection, "id", message.ID, "cause", describeRelayError(err))
-		}
+	return options.runAcrossRenewals(ctx, ledger, func() { logger.Info("reloaded the profile") }, func(ctx context.Context, current *client.Client) error {
+		current.Relay(ctx, func(message client.Message, err error) {
+			if err == nil {
+				logger.Info("settled", "collection", message.Collection, "id", message.ID)
+			} else {
+				logger.Warn("will retry", "collection", message.Collection, "id", message.ID, "cause", describeRelayError(err))
+			}
+		})
+		return nil
 	})
-	return nil
 }
 
 // describeRelayError omits what may quote a record.

@@ -5,17 +5,25 @@ import (
 	"errors"
 	"fmt"
 
+	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/clientjson"
 	"pinegate.example/cordon/internal/mirror"
 )
 
 // RunMirror copies the records with prefix to the database at location until ctx ends. from is empty, or where a new mirror starts.
 func (q *QueryCommand) RunMirror(ctx context.Context, location, prefix, from string) error {
+	onRenewal := func() { fmt.Fprintln(q.stderr, "reloaded the profile") }
+	return q.options.runAcrossRenewals(ctx, q.ledger, onRenewal, func(ctx context.Context, ledger *client.Client) error {
+		return q.runMirrorAs(ctx, ledger, location, prefix, from)
+	})
+}
+
+func (q *QueryCommand) runMirrorAs(ctx context.Context, ledger *client.Client, location, prefix, from string) error {
 	profile, err := q.options.loadProfile()
 	if err != nil {
 		return err
 	}
-	source := mirror.Source{Ledger: q.ledger, Query: q.query, Prefix: prefix, ConsortiumID: profile.GetDirectory().GetParameters().GetConsortiumId()}
+	source := mirror.Source{Ledger: ledger, Query: q.query, Prefix: prefix, ConsortiumID: profile.GetDirectory().GetParameters().GetConsortiumId()}
 	if from != "" {
 		position, err := clientjson.ParsePosition(from, q.query.Collection)
 		if source.SnapshotPosition = &position; err != nil {
@@ -25,7 +33,7 @@ func (q *QueryCommand) RunMirror(ctx context.Context, location, prefix, from str
 	// An invalid query must create no database. During an outage, the mirror starts anyway.
 	probe := q.query
 	probe.At, probe.Limit = nil, 1
-	if _, err := q.ledger.GetScanPage(ctx, probe, prefix); err != nil && !errors.Is(err, context.DeadlineExceeded) {
+	if _, err := ledger.GetScanPage(ctx, probe, prefix); err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
 	database, err := mirror.OpenDatabase(ctx, location)

@@ -45,6 +45,9 @@ type Options struct {
 	Disclosure  []string
 	// GetStderr, if set, returns the writer of warnings.
 	GetStderr func() io.Writer
+
+	// profileInfo describes the file from before the last client was opened, or is nil.
+	profileInfo os.FileInfo
 }
 
 // openClient returns the client of the selected profile, which has observed the positions in o.After.
@@ -59,6 +62,7 @@ func (o *Options) openClient() (*client.Client, error) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(commandGCPercent)
 	}
+	o.profileInfo, _ = os.Stat(path) // Open reports the error.
 	ledger, err := client.Open(path)
 	if err != nil {
 		return nil, err

@@ -74,6 +74,7 @@ const maxStatementRows = 256
 
 // Database is an open SQLite or PostgreSQL database with the mirror's tables. One goroutine uses it at a time.
 type Database struct {
+	watch *serverWatch
 	// connections has one connection. A second could wait for a lock behind a statement that waits for the first.
 	connections *sql.DB
 	// eraser is nil for PostgreSQL.
@@ -107,19 +108,27 @@ func OpenDatabase(ctx context.Context, location string) (d *Database, err error)
 		return nil, err
 	}
 	d.connections.SetMaxOpenConns(1)
+	if err := d.watch.runWatched(ctx, func(ctx context.Context) error { return d.createTables(ctx, tableCheck, definitions) }); err != nil {
+		return nil, errors.Join(fmt.Errorf("create the tables: %w", err), d.Close())
+	}
+	return d, nil
+}
+
+// createTables runs definitions unless tableCheck succeeds.
+func (d *Database) createTables(ctx context.Context, tableCheck string, definitions []string) error {
 	if _, err := d.connections.ExecContext(ctx, tableCheck); err == nil {
-		return d, nil
+		return nil
 	}
 	for _, statements := range definitions {
-		err = d.runTransaction(ctx, func(transaction *sql.Tx) error {
+		err := d.runTransaction(ctx, func(transaction *sql.Tx) error {
 			_, err := transaction.ExecContext(ctx, statements)
 			return err
 		})
 		if err != nil {
-			return nil, errors.Join(fmt.Errorf("create the tables: %w", err), d.Close())
+			return err
 		}
 	}
-	return d, nil
+	return nil
 }
 
 func (d *Database) openPostgreSQL(ctx context.Context, location string) error {
@@ -129,10 +138,13 @@ func (d *Database) openPostgreSQL(ctx context.Context, location string) error {
 	}
 	// The driver sends UTF-8, but leaves the session in the encoding that the server chooses.
 	config.RuntimeParams["client_encoding"] = "UTF8"
-	d.connections = stdlib.OpenDB(*config)
+	d.connections, d.watch = stdlib.OpenDB(*config), startServerWatch(stdlib.OpenDB(*config))
 	var encoding string
+	err = d.watch.runWatched(ctx, func(ctx context.Context) error {
+		return d.connections.QueryRowContext(ctx, "SHOW server_encoding").Scan(&encoding)
+	})
 	// SQL_ASCII stores the bytes unchanged.
-	if err = d.connections.QueryRowContext(ctx, "SHOW server_encoding").Scan(&encoding); err == nil && encoding != "UTF8" && encoding != "SQL_ASCII" {
+	if err == nil && encoding != "UTF8" && encoding != "SQL_ASCII" {
 		err = fmt.Errorf("its encoding is %s, which cannot store all text; use one made by CREATE DATABASE name TEMPLATE template0 ENCODING 'UTF8' LOCALE 'C'", encoding)
 	}
 	if err != nil {
@@ -169,6 +181,7 @@ func (d *Database) openSQLite(path string) error {
 
 // Close closes the connections.
 func (d *Database) Close() (err error) {
+	d.watch.close()
 	if d.eraser != nil {
 		err = d.eraser.checkpointer.Close()
 	}

@@ -40,7 +40,7 @@ type Source struct {
 
 // Run copies source to d until an error, the end of ctx or source.Query.At. It calls onFollowing once the snapshot is complete.
 func (d *Database) Run(ctx context.Context, source Source, onFollowing func(position uint64)) error {
-	err := d.copyAndFollow(ctx, source, onFollowing)
+	err := d.watch.runWatched(ctx, func(ctx context.Context) error { return d.copyAndFollow(ctx, source, onFollowing) })
 	if errors.Is(err, client.ErrHistoryPruned) || errors.Is(err, client.ErrPositionLost) {
 		return fmt.Errorf("%w; the mirror cannot continue from there, and may have missed purges, so delete the collection's rows from its tables except cordon_event_keys", err)
 	}

@@ -86,9 +86,20 @@ func (c *Command) SignalGroup(signal syscall.Signal) {
 // WaitForOutput waits until the standard output contains text.
 func (c *Command) WaitForOutput(text string) {
 	c.t.Helper()
+	c.waitForText(c.stdout.String, text)
+}
+
+// WaitForStandardError waits until the standard error contains text.
+func (c *Command) WaitForStandardError(text string) {
+	c.t.Helper()
+	c.waitForText(c.stderr.String, text)
+}
+
+func (c *Command) waitForText(getOutput func() string, text string) {
+	c.t.Helper()
 	WaitUntil(c.t, func() error {
 		hasExited := c.HasExited()
-		if strings.Contains(c.stdout.String(), text) {
+		if strings.Contains(getOutput(), text) {
 			return nil
 		}
 		if hasExited {
@@ -141,4 +152,11 @@ func (b *lockedBuffer) String() string {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.buffer.String()
+}
+
+// ReplaceFile atomically gives path the content of the file at sourcePath.
+func ReplaceFile(t testing.TB, path, sourcePath string) {
+	t.Helper()
+	require.NoError(t, os.WriteFile(path+".next", require.Value(os.ReadFile(sourcePath)), 0o600))
+	require.NoError(t, os.Rename(path+".next", path))
 }

@@ -62,6 +62,21 @@ func TestMirror(t *testing.T) {
 		t.Run(driver, func(t *testing.T) { s.testMirrorResumesExactly(t, driver) })
 		t.Run(driver+" purge", func(t *testing.T) { s.testMirrorAppliesPurges(t, driver, purgerPath) })
 	}
+	t.Run("renewal", func(t *testing.T) { s.testMirrorLoadsRenewedProfile(t, purgerPath) })
+}
+
+func (s *source) testMirrorLoadsRenewedProfile(t *testing.T, renewedPath string) {
+	location, database := startDatabase(t, "sqlite")
+	profilePath := filepath.Join(t.TempDir(), "mirror.json")
+	harness.ReplaceFile(t, profilePath, s.GetClientProfilePath(collection, 0))
+	mirror := s.startMirror(t, location, "--prefix", "renewal/", "--profile", profilePath)
+	mirror.WaitForStandardError("following")
+	harness.ReplaceFile(t, profilePath, renewedPath)
+	mirror.WaitForStandardError("reloaded the profile")
+	s.submitOperations(t, s.ledger, client.Put("renewal/1", []byte("1")))
+	harness.WaitUntil(t, func() error { return database.QueryRow("SELECT key FROM cordon_records").Scan(new(string)) })
+	mirror.SignalGroup(syscall.SIGTERM)
+	mirror.WaitForSuccess()
 }
 
 func (s *source) testMirrorResumesExactly(t *testing.T, driver string) {

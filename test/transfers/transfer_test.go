@@ -71,7 +71,12 @@ func (c *consortium) testCommand(t *testing.T) {
 		return nil
 	})
 	requireEqual(t, c.describeLot(t, "twin"), "in_transit absent here")
-	relay := harness.StartCommand(t, nil, c.addProfile("maker", "relay")...)
+	// The relay starts with a profile that cannot deliver the message, and must load its replacement.
+	profilePath := filepath.Join(t.TempDir(), "relay.json")
+	harness.ReplaceFile(t, profilePath, c.GetClientProfilePath("hospital", 0))
+	relay := harness.StartCommand(t, nil, "relay", "--profile", profilePath)
+	relay.WaitForStandardError("relaying")
+	harness.ReplaceFile(t, profilePath, c.GetClientProfilePath("maker", 0))
 	requireContains(t, shipLot("twin", "pool", "--timeout", "90s"), "exit status 7", "a lot with that number is already here")
 	requireEqual(t, c.describeLot(t, "twin"), "here absent here")
 	relay.SignalGroup(syscall.SIGTERM)
