@@ -62,7 +62,7 @@ func BenchmarkStragglers(b *testing.B) {
 		"stalled": func(host *simnet.Host) { host.StallRandomly(2*time.Millisecond, 40*time.Millisecond, 0.5) },
 		"starved": func(host *simnet.Host) { host.SetCPU(newOrdererCPU(6)) },
 	} {
-		for seed := range uint64(2) {
+		for seed := range uint64(4) {
 			b.Run(fmt.Sprint(name, "-seed", seed), func(b *testing.B) { runStragglers(b, seed, slowDown) })
 		}
 	}
@@ -87,7 +87,7 @@ func runStragglers(b *testing.B, seed uint64, slowDown func(*simnet.Host)) {
 		return slowDown != nil && n.ID.Index() == (leaderIndex+1)%w.Parameters.OrdererCount()
 	}
 	for _, n := range orderers {
-		n.Host.SetCPU(newOrdererCPU(1))
+		n.Host.SetCPU(newOrdererCPU(2))
 		startStalls(w, n.Host, 10)
 		// The simulated clients have no failover by latency.
 		if isStraggler(n) || n.ID.Index() == leaderIndex {
@@ -95,13 +95,16 @@ func runStragglers(b *testing.B, seed uint64, slowDown func(*simnet.Host)) {
 		}
 	}
 	var orderingTime time.Duration
-	orderingCount, messageCounts := 0, map[string]int{}
+	orderingCount, companyMessageCount, messageCounts := 0, 0, map[string]int{}
 	w.Network.OnLatency = func(_ *simnet.Host, stage node.Stage, latency time.Duration) {
 		if stage == node.StageOrdering {
 			orderingTime, orderingCount = orderingTime+latency, orderingCount+1
 		}
 	}
 	w.SendObservers = append(w.SendObservers, func(from, to ledger.NodeID, message *wire.Message) {
+		if from.Role() == ledger.RoleOrderer && from.Cluster().Company == 1 {
+			companyMessageCount++
+		}
 		for direction, id := range map[string]ledger.NodeID{"sent": from, "received": to} {
 			if id.Role() == ledger.RoleOrderer && id.Cluster() == private.Committee[0] && id.Index() == (leaderIndex+1)%w.Parameters.OrdererCount() {
 				messageCounts[direction+" "+strings.TrimPrefix(fmt.Sprintf("%T", message.Body), "*wire.Message_")]++
@@ -117,7 +120,7 @@ func runStragglers(b *testing.B, seed uint64, slowDown func(*simnet.Host)) {
 				slowDown(n.Host)
 			}
 		}
-		orderingTime, orderingCount = 0, 0
+		orderingTime, orderingCount, companyMessageCount = 0, 0, 0
 		clear(messageCounts)
 		const duration = 4 * time.Second
 		line := ""
@@ -126,6 +129,7 @@ func runStragglers(b *testing.B, seed uint64, slowDown func(*simnet.Host)) {
 			line += fmt.Sprintf("%s %d / %d, ", loadClasses[index].name, report.Median.Milliseconds(), report.P99.Milliseconds())
 		}
 		maps.DeleteFunc(messageCounts, func(_ string, count int) bool { return count < 100 })
-		b.Logf("%-6s %smean ordering %d ms\nmessages of the seat's straggler: %v", phase, line, (orderingTime / time.Duration(orderingCount)).Milliseconds(), messageCounts)
+		b.Logf("%-6s %smean ordering %d us, %d messages\nmessages of the seat's straggler: %v",
+			phase, line, (orderingTime / time.Duration(orderingCount)).Microseconds(), companyMessageCount, messageCounts)
 	}
 }
