@@ -72,9 +72,9 @@ func (h *Host) queueEvent(due *event) bool {
 // dispatchEvents gives each idle core an event. The event loop has priority.
 func (h *Host) dispatchEvents() {
 	p := &h.processor
-	for len(p.running) < max(p.CoreCount, 1) {
-		queue, isOnLoop := &p.jobQueue, !p.isLoopBusy && len(p.loopQueue) > 0
-		if isOnLoop {
+	for !h.isPaused && len(p.running) < max(p.CoreCount, 1) {
+		queue := &p.jobQueue
+		if !p.isLoopBusy && len(p.loopQueue) > 0 {
 			queue, p.isLoopBusy = &p.loopQueue, true
 		} else if len(p.jobQueue) == 0 {
 			return
@@ -82,24 +82,24 @@ func (h *Host) dispatchEvents() {
 		next := (*queue)[0]
 		*queue, p.running = (*queue)[1:], append(p.running, next)
 		p.busyTime += p.EventCost
-		h.network.Schedule(p.EventCost, func() { h.runOnCore(next, isOnLoop) })
+		h.network.Schedule(p.EventCost, func() { h.runOnCore(next, queue) })
 	}
 }
 
 // runOnCore runs an event, and releases its core after the time that the event has charged.
-func (h *Host) runOnCore(next *event, isOnLoop bool) {
+func (h *Host) runOnCore(next *event, queue *[]*event) {
 	p := &h.processor
 	p.chargedTime = 0
 	switch {
 	case next.run == nil:
 	case h.isPaused:
-		h.deferred = append(h.deferred, next)
+		*queue = slices.Insert(*queue, 0, next)
 	default:
 		h.network.runEvent(next)
 	}
 	releaseCore := func() {
 		p.running = slices.DeleteFunc(p.running, func(other *event) bool { return other == next })
-		p.isLoopBusy = p.isLoopBusy && !isOnLoop
+		p.isLoopBusy = p.isLoopBusy && queue != &p.loopQueue
 		h.dispatchEvents()
 	}
 	if p.busyTime += p.chargedTime; p.chargedTime == 0 {

@@ -55,3 +55,12 @@ func TestRandomStallsTakeTheirShare(t *testing.T) {
 		t.Errorf("the host was paused in %d of 100000 samples, expected about 30000 and a final resumption", pausedCount)
 	}
 }
+
+func TestShortPauseKeepsOrderOfQueuedMessages(t *testing.T) {
+	n, orderer, filter := newLinkedPair(t)
+	filter.SetCPU(CPU{EventCost: 10 * time.Millisecond})
+	orderer.sendNumbers(filter, 1, 2, 3)
+	n.Schedule(5*time.Millisecond, filter.Pause)
+	n.Schedule(15*time.Millisecond, filter.Resume)
+	filter.requireEvents(t, "1 2 3")
+}

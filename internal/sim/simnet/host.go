@@ -84,6 +84,7 @@ func (h *Host) Resume() {
 		}
 	}
 	h.isPaused, h.deferred = false, nil
+	h.dispatchEvents()
 }
 
 // Crash discards the machine with its timers, jobs and incoming messages. Its
@@ -99,6 +100,7 @@ func (h *Host) stop(isNoticed bool) {
 	}
 	h.env, h.machine, h.isPaused = nil, nil, false
 	h.network.cancelHostEvents(h)
+	h.dispatchEvents()
 	for _, outgoing := range h.directions {
 		outgoing.state, outgoing.pending, outgoing.isDialing = stateUnknown, nil, false
 		outgoing.disconnect(isNoticed && !outgoing.isBlocked)
