@@ -95,36 +95,16 @@ func RewriteNodeConfig(path string, config *wire.NodeConfig) error {
 	return nil
 }
 
-// UpdateName is the file in a node's update directory that holds its wire.NodeUpdate.
-const UpdateName = "update.json"
-
-// UpdateKeyBackupMarkerName is an empty file in the update of a restore, if the node's configuration comes from a key backup.
-const UpdateKeyBackupMarkerName = "from-key-backup"
-
-// UpdateGenesisPrefix starts the name of every result of GetUpdateGenesisPath.
-const UpdateGenesisPrefix = "genesis-"
-
-// GetUpdateGenesisPath returns the directory in an executor's update that has a new collection's imported records, if any.
-func GetUpdateGenesisPath(directory string, collection uint64) string {
-	return filepath.Join(directory, fmt.Sprintf("%s%016x", UpdateGenesisPrefix, collection))
-}
-
-// LoadNodeUpdate reads the update in directory.
-func LoadNodeUpdate(directory string) (*wire.NodeUpdate, error) {
-	update := &wire.NodeUpdate{}
-	if err := readFile(filepath.Join(directory, UpdateName), update); err != nil {
-		return nil, fmt.Errorf("load update %s: %w", directory, err)
-	}
-	return update, nil
-}
-
-// SaveNodeUpdate sets the format version of update and writes it to directory, which it creates.
-func SaveNodeUpdate(directory string, update *wire.NodeUpdate) error {
+// EncodeNodeUpdate sets the format version of update, and returns its JSON form.
+func EncodeNodeUpdate(update *wire.NodeUpdate) ([]byte, error) {
 	update.FormatVersion = FormatVersion
-	if err := writeFile(filepath.Join(directory, UpdateName), update); err != nil {
-		return fmt.Errorf("save update %s: %w", directory, err)
-	}
-	return nil
+	return encodeMessage(update)
+}
+
+// DecodeNodeUpdate reverses EncodeNodeUpdate.
+func DecodeNodeUpdate(content []byte) (*wire.NodeUpdate, error) {
+	update := &wire.NodeUpdate{}
+	return update, decodeMessage(content, update)
 }
 
 // LoadClientProfile reads a client's profile.

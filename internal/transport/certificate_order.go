@@ -67,6 +67,16 @@ func (a *Authority) DescribeNodeCertificate(encoded []byte) (revision uint64, li
 	return revision, GetCertificateLifetime(encoded), true
 }
 
+// GetCertificateOrder returns the generation and the revision of a node's DER certificate. Each is zero if it has none.
+func GetCertificateOrder(encoded []byte) (generation uint32, revision uint64) {
+	certificate, err := x509.ParseCertificate(encoded)
+	if err != nil {
+		return 0, 0
+	}
+	revision, _ = findCertificateRevision(certificate)
+	return getCertificateGeneration(certificate), revision
+}
+
 func findCertificateRevision(certificate *x509.Certificate) (revision uint64, found bool) {
 	if rest, isMarked := bytes.CutPrefix(certificate.SerialNumber.Bytes(), []byte(revisionMarker)); isMarked && len(rest) >= 8 {
 		return binary.BigEndian.Uint64(rest), true

@@ -1832,7 +1832,8 @@ type NodeConfig struct {
 	// Relative paths are resolved against the directory of the configuration file.
 	DataDirectory string `protobuf:"bytes,7,opt,name=data_directory,json=dataDirectory,proto3" json:"data_directory,omitempty"`
 	AdminSocket   string `protobuf:"bytes,8,opt,name=admin_socket,json=adminSocket,proto3" json:"admin_socket,omitempty"`
-	// Orderers only.
+	// An orderer signs with it, and every node derives from it the key that decrypts its updates.
+	// A filter or an executor of v0.4.0 has none before its first update.
 	SigningSeed []byte `protobuf:"bytes,9,opt,name=signing_seed,json=signingSeed,proto3" json:"signing_seed,omitempty"`
 	// Executors only.
 	ReleaseShare      []byte              `protobuf:"bytes,10,opt,name=release_share,json=releaseShare,proto3" json:"release_share,omitempty"`

@@ -189,7 +189,7 @@ func TestCompaniesProvisionSeparatelyAndGetReceipts(t *testing.T) {
 
 func checkKeysExistOnlyInBundles(t *testing.T, root string, o operator) {
 	for path, nodeConfig := range o.listConfigs() {
-		if key := slices.Concat(nodeConfig.SigningSeed, nodeConfig.ReleaseShare); len(key) > 0 {
+		for _, key := range slices.DeleteFunc([][]byte{nodeConfig.SigningSeed, nodeConfig.ReleaseShare}, func(key []byte) bool { return len(key) == 0 }) {
 			if paths := findFiles(t, o.directory, key); !slices.Equal(paths, []string{path}) {
 				t.Errorf("the key of %s is in %v", path, paths)
 			}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/deploy/envelope"
 	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/monitor"
 	"pinegate.example/cordon/internal/node/host"
@@ -63,7 +64,7 @@ func TestOperationsRepeatedApplyResumesWaiting(t *testing.T) {
 	c.KillNodes(peers...)
 	command := harness.StartCommand(t, nil, "node", "apply", "--config", orderer.GetConfigPath(), updateDirectory)
 	harness.WaitUntil(t, func() error {
-		if path := filepath.Join(updateDirectory, config.UpdateName); !durable.IsAbsent(path) {
+		if path := filepath.Join(updateDirectory, envelope.FileName); !durable.IsAbsent(path) {
 			return fmt.Errorf("%s is not deleted", path)
 		}
 		return nil

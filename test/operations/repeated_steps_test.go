@@ -10,6 +10,7 @@ import (
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/daemon"
+	"pinegate.example/cordon/internal/deploy/envelope/envelopetest"
 	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node/host"
@@ -93,10 +94,10 @@ func repeatInterruptedApply(t *testing.T, nodeName string, editConfig func(*cons
 	c := startIdleConsortium(t)
 	node := c.FindNode(nodeName)
 	updateDirectory := filepath.Join(c.writeUpdates("maker"), node.Name)
-	update := require.Value(config.LoadNodeUpdate(updateDirectory))
-	editConfig(c, update.Config)
+	content := envelopetest.ReadContent(t, updateDirectory, node.GetConfigPath())
+	editConfig(c, content.Update.Config)
 	updateDirectory += "-edited"
-	require.NoError(t, config.SaveNodeUpdate(updateDirectory, update))
+	envelopetest.SaveUnencrypted(t, updateDirectory, content, c.GetCompanyDirectory("maker"))
 	arguments := []string{"node", "apply", "--config", node.GetConfigPath(), updateDirectory}
 
 	// An unreadable lock file interrupts the command after it has rewritten the configuration.

@@ -128,7 +128,7 @@ func TestOperationsReplaceOrdererAndFilter(t *testing.T) {
 	c.installReplacement(replaced, c.getPath("orderer"))
 	c.runAs("maker", "company replace-node --reuse-addresses %s --output %s", filter.GetConfigPath(), c.getPath("filter"))
 	c.installReplacement(filter, c.getPath("filter"))
-	expectFailure(t, "signing key is retired", "node", "apply", "--config", c.getPath("old", "config.json"), filepath.Join(c.writeUpdates("maker"), replaced.Name))
+	expectFailure(t, "is for its replacement", "node", "apply", "--config", c.getPath("old", "config.json"), filepath.Join(c.writeUpdates("maker"), replaced.Name))
 
 	// A second orderer fails for good, so every quorum needs the new key until that one is replaced too.
 	c.KillNodes(peer)

@@ -5,12 +5,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/deploy/datadir"
+	"pinegate.example/cordon/internal/deploy/envelope"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/reshare"
 	"pinegate.example/cordon/internal/deploy/update"
@@ -143,7 +145,7 @@ func (d *Directory) rebuildConfig(member *provision.Member, plan *wiring.Plan, p
 			return nil, fmt.Errorf("the recovered directory is older than %s: %w; update the nodes with --exchange first", path, err)
 		}
 	}
-	nodeConfig.SigningSeed, nodeConfig.ReleaseShare, nodeConfig.CollectionSecrets = earlier.SigningSeed, earlier.ReleaseShare, earlier.CollectionSecrets
+	nodeConfig.SigningSeed, nodeConfig.ReleaseShare, nodeConfig.CollectionSecrets = envelope.GetSeed(earlier), earlier.ReleaseShare, earlier.CollectionSecrets
 	if len(earlier.Reshare.GetReplacementSeed()) > 0 {
 		return nil, fmt.Errorf("%s is of an executor whose replacement is not finished", path)
 	}
@@ -188,13 +190,20 @@ func (d *Directory) eraseCollectionSecrets() {
 	}
 }
 
+// saveBundleConfig writes the configuration of a bundle in parentDirectory, and stores the key for that machine's updates.
+func (d *Directory) saveBundleConfig(parentDirectory string, nodeConfig *wire.NodeConfig) error {
+	nodeConfig.SigningSeed = envelope.GetSeed(nodeConfig)
+	path := filepath.Join(parentDirectory, ledger.NodeID(nodeConfig.Node).FormatName(d.getName()), provision.ConfigName)
+	return errors.Join(d.storeBundleKey(nodeConfig), config.SaveNodeConfig(path, nodeConfig))
+}
+
 func (d *Directory) writeBundle(parentDirectory string, member *provision.Member, plan *wiring.Plan, nodeConfig *wire.NodeConfig, isFirstBundle bool) error {
 	if err := errors.Join(plan.ConfigureNode(nodeConfig), d.addRevokedCertificates(nodeConfig)); err != nil {
 		return err
 	}
 	machine := plan.FindMachine(ledger.NodeID(nodeConfig.Node))
 	path := filepath.Join(parentDirectory, machine.NodeName)
-	if err := config.SaveNodeConfig(filepath.Join(path, provision.ConfigName), nodeConfig); err != nil {
+	if err := d.saveBundleConfig(parentDirectory, nodeConfig); err != nil {
 		return err
 	}
 	if isFirstBundle {
@@ -202,7 +211,9 @@ func (d *Directory) writeBundle(parentDirectory string, member *provision.Member
 		err := datadir.Initialize(dataDirectory, nodeConfig, member.Directory, nil)
 		if err == nil {
 			// The records stay outside the store, so that the executor verifies them on its own machine.
-			err = d.copyArtifacts(member, machine.Node, func(id ledger.CollectionID) string { return daemon.GetIncomingPath(dataDirectory, id) })
+			err = d.visitArtifacts(member, machine.Node, func(id ledger.CollectionID, source string) error {
+				return os.CopyFS(daemon.GetIncomingPath(dataDirectory, id), os.DirFS(source))
+			})
 		}
 		if err != nil {
 			return fmt.Errorf("initialize the store of %s: %w", machine.NodeName, err)

@@ -25,7 +25,8 @@ func SaveConsortium(parentDirectory string, spec provision.Spec, consortium *pro
 		}
 	}
 	for _, nodeConfig := range consortium.Nodes {
-		if err := directories[ledger.NodeID(nodeConfig.Node).Cluster().Company-1].storeUpdateKey(nodeConfig); err != nil {
+		d := directories[ledger.NodeID(nodeConfig.Node).Cluster().Company-1]
+		if err := errors.Join(d.storeUpdateKey(nodeConfig), d.storeBundleKey(nodeConfig)); err != nil {
 			return err
 		}
 	}

@@ -13,11 +13,11 @@ import (
 	"syscall"
 	"time"
 
-	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/wire"
@@ -40,6 +40,8 @@ type Directory struct {
 	// recoveredOutput is the absolute path of the output that Open completed, if any.
 	recoveredOutput string
 	warnings        []string
+	// unencryptedNodes are those whose updates saveUpdate could not encrypt.
+	unencryptedNodes []ledger.NodeID
 }
 
 // state is the content of company.json.
@@ -67,7 +69,7 @@ type state struct {
 	// Revision is the number of the last update.
 	Revision uint64 `json:"revision"`
 	// RevisionTags lacks the revisions of version 0.3.0 and of FinishReshare, and those before the last RecoverState.
-	RevisionTags config.RevisionTags `json:"revision_tags,omitempty"`
+	RevisionTags map[uint64][]byte `json:"revision_tags,omitempty"`
 	// RevisionGap is the number of revisions that the next update skips.
 	RevisionGap uint64 `json:"revision_gap,omitempty"`
 	// ReshareRequest is the encoded wire.ReshareRequest of the resharing in progress, if any.
@@ -84,6 +86,8 @@ type state struct {
 	ReleaseKeys []*wire.ReleaseKeyCertificate `json:"release_keys,omitempty"`
 	// ExecutorKeys is by node ID. It lacks the executors of v0.1.0 until their states are confirmed.
 	ExecutorKeys map[uint32]executorKeys `json:"executor_keys,omitempty"`
+	// EnvelopeKeys is by node ID. It lacks a machine that this copy of the directory has not bundled, until its state is confirmed.
+	EnvelopeKeys map[uint32][]envelopeKey `json:"envelope_keys,omitempty"`
 	// NodeStates is by node ID.
 	NodeStates map[uint32]confirmedState `json:"node_states,omitempty"`
 	// LaterRevisions has, by node ID, the signed revisions that this directory has not issued, until RecoverState or the node's state from a later update.

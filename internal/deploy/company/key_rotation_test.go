@@ -101,9 +101,9 @@ func TestExecutorCannotSkipUpdateWithKey(t *testing.T) {
 	}
 	// As if v0.1.0, which kept no issued keys, had written the first update.
 	secondPath := filepath.Join(c.root, "second", "a-s0-executor0")
-	second := require.Value(config.LoadNodeUpdate(secondPath))
-	second.IssuedKeys = nil
-	c.requireNoError(config.SaveNodeUpdate(secondPath, second))
+	second := c.readUpdate(secondPath)
+	second.Update.IssuedKeys = nil
+	c.saveUnencrypted(secondPath, second)
 	c.requireError(apply("second"), `key epoch 1 of collection "a" is in an earlier update`)
 	c.requireNoError(apply("first"))
 	c.requireNoError(apply("second"))

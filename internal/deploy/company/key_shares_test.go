@@ -1,6 +1,7 @@
 package company
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -40,8 +41,11 @@ func TestRotatedKeyExistsOnlyInSharesAfterUpdate(t *testing.T) {
 	c.replaceTree(backup, filepath.Join(c.root, "a"))
 	c.requireNoError(c.writeUpdates("updates"))
 	updatePath := filepath.Join(c.root, "updates", executor)
-	update := require.Value(config.LoadNodeUpdate(updatePath))
-	share := update.Config.CollectionSecrets[0].Share
+	for _, path := range c.listPaths("updates/*") {
+		c.requireNoError(os.WriteFile(filepath.Join(path, "plaintext.json"), require.Value(config.EncodeNodeUpdate(c.readUpdate(path).Update)), 0o600))
+	}
+	content := c.readUpdate(updatePath)
+	share := content.Update.Config.CollectionSecrets[0].Share
 	if paths := require.Value(keyringtest.FindWholeKey(c.root, share.PublicKey)); len(paths) > 0 {
 		t.Errorf("the whole key is in %v", paths)
 	}
@@ -50,6 +54,6 @@ func TestRotatedKeyExistsOnlyInSharesAfterUpdate(t *testing.T) {
 	}
 
 	share.Scalar[0] ^= 1
-	c.requireNoError(config.SaveNodeUpdate(updatePath, update))
+	c.saveUnencrypted(updatePath, content)
 	c.requireError(c.applyUpdate("updates", executor), "does not match its verification key")
 }

@@ -29,6 +29,10 @@ func (d *Directory) recordLaterRevisions(files []string) error {
 		}
 		if d.lacksUpdate(state.Node, state.Revision, state.Certificate) {
 			later[uint32(state.Node)] = state.Revision
+			// The updates after the recovery need the keys of the machines that the lost directory has replaced.
+			if err := d.adoptEnvelopeKey(state); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
 		} else if state.Revision > later[uint32(state.Node)] {
 			delete(later, uint32(state.Node))
 		}

@@ -13,7 +13,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/deploy/update"
 	"pinegate.example/cordon/internal/deploy/wiring"
@@ -58,7 +57,7 @@ func (c ceremony) acceptImportedPair() {
 func (c ceremony) requireKeysOf(output string) {
 	c.Helper()
 	held, keyCount := c.readConfig(firstExecutor).CollectionSecrets, 0
-	for _, secret := range require.Value(config.LoadNodeUpdate(filepath.Join(c.root, output, firstExecutor))).Config.CollectionSecrets {
+	for _, secret := range c.readUpdate(filepath.Join(c.root, output, firstExecutor)).Update.Config.CollectionSecrets {
 		if keyring.HasKey(secret) {
 			if keyCount++; !proto.Equal(keyring.FindSecret(held, secret.Collection, secret.KeyEpoch), secret) {
 				c.Errorf("the executor lacks key epoch %d of update %q", secret.KeyEpoch, output)
@@ -79,7 +78,7 @@ func TestLaterUpdateHasKeysOfLostOne(t *testing.T) {
 		}
 		c.requireNoError(c.rotateKeys("a", "a"))
 		c.requireNoError(errors.Join(c.writeUpdates("lost"), c.writeUpdates("later")))
-		ciphertexts := require.Value(config.LoadNodeUpdate(filepath.Join(c.root, "later", firstExecutor))).IssuedKeys
+		ciphertexts := c.readUpdate(filepath.Join(c.root, "later", firstExecutor)).Update.IssuedKeys
 		c.requireNoError(c.applyUpdate("later", firstExecutor))
 		c.requireKeysOf("lost")
 		c.requireNoError(c.applyUpdate("later", "a-s0-executor1"))

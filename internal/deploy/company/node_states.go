@@ -1,6 +1,7 @@
 package company
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -60,7 +61,7 @@ func (d *Directory) storeStates(files []string) (nodeCount int, _ error) {
 			d.warnings = append(d.warnings, fmt.Sprintf("ignored %s, since its node has confirmed the later revision %d", path, stored.Revision))
 			continue
 		}
-		if err := d.adoptUpdateKey(state); err != nil {
+		if err := errors.Join(d.adoptUpdateKey(state), d.adoptEnvelopeKey(state)); err != nil {
 			return 0, fmt.Errorf("%s: %w", path, err)
 		}
 		d.storeNodeState(state, member.Directory)
@@ -100,7 +101,7 @@ func (d *Directory) storeNodeState(state nodestate.State, directory *ledger.Dire
 	if writtenAt := time.Unix(state.WrittenAt, 0); state.WrittenAt != 0 && writtenAt.Before(confirmedAt) {
 		confirmedAt = writtenAt
 	}
-	state.Collections, state.Export, state.Certificate, state.WrittenAt = collections, nil, nil, 0
+	state.Collections, state.Export, state.Certificate, state.EnvelopeKey, state.WrittenAt = collections, nil, nil, nil, 0
 	d.state.NodeStates[uint32(state.Node)] = confirmedState{state, d.getCertificateGeneration(state.Node), confirmedAt.UTC()}
 }
 

@@ -100,7 +100,7 @@ func TestStateChangesNoManifestOrOuterUpdate(t *testing.T) {
 	encodeOutputs := func(output string) (encoded []byte) {
 		c.requireNoError(c.writeUpdates(output))
 		for _, path := range append(c.listPaths(output+"/*orderer*"), c.listPaths(output+"/*filter*")...) {
-			update := require.Value(config.LoadNodeUpdate(path))
+			update := c.readUpdate(path).Update
 			update.Config.Tls, update.Config.Revision = nil, 0
 			encoded = append(encoded, wire.Encode(update)...)
 		}

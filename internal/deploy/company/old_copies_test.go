@@ -45,9 +45,7 @@ func (c ceremony) applyRotationToCopy() error {
 	c.replaceTree(filepath.Join(c.root, "copied"), filepath.Join(c.root, "routine"))
 	c.requireNoError(c.applyUpdate("routine", firstExecutor))
 	c.requireKeysOf("rotation")
-	configPath := filepath.Join(c.root, "copies", firstExecutor, "config.json")
-	_, err := update.Apply(c.Context(), configPath, filepath.Join(c.root, "copied", firstExecutor))
-	return err
+	return c.applyDecryptedToCopy("copied")
 }
 
 func TestDirectoryCopyDecryptsNoRotatedKey(t *testing.T) {
@@ -63,9 +61,7 @@ func TestDirectoryCopyDecryptsNoRotatedKeyWithoutUpdateKeys(t *testing.T) {
 		c.runSteps("a", removeExecutorKeys)
 		c.requireNoError(c.rotateKeys("a", "a"))
 		c.requireNoError(errors.Join(c.writeUpdates("rotation"), c.writeUpdates("routine")))
-		configPath := filepath.Join(c.root, "copies", firstExecutor, "config.json")
-		_, err := update.Apply(c.Context(), configPath, filepath.Join(c.root, "routine", firstExecutor))
-		c.requireError(err, `key epoch 1 of collection "a" is in an earlier update`)
+		c.requireError(c.applyDecryptedToCopy("routine"), `key epoch 1 of collection "a" is in an earlier update`)
 		c.requireNoError(errors.Join(c.applyUpdate("rotation", firstExecutor), c.applyUpdate("routine", firstExecutor)))
 	})
 	t.Run("key after one applied update among lost ones", func(t *testing.T) {
@@ -124,7 +120,7 @@ func TestReshareGivesEveryExecutorAnUpdateKey(t *testing.T) {
 		c.requireNoError(c.rotateKeys("a", "a"))
 		c.requireNoError(errors.Join(c.writeUpdates("lost-"+output), c.writeUpdates(output)))
 		for _, node := range []string{firstExecutor, "a-s0-executor1"} {
-			ciphertexts := require.Value(config.LoadNodeUpdate(filepath.Join(c.root, output, node))).IssuedKeys
+			ciphertexts := c.readUpdate(filepath.Join(c.root, output, node)).Update.IssuedKeys
 			c.requireNoError(c.applyUpdate(output, node))
 			if _, err := crypto.DecryptWithShare(c.readConfig(node).ReleaseShare, ciphertexts[0]); err == nil {
 				t.Errorf("the release share of %s decrypts its issued keys", node)

@@ -54,6 +54,7 @@ func (d *Directory) commitUpdates(outputDirectory string, write func(stagingDire
 	if d.state.UpdateDirectory, err = filepath.Abs(outputDirectory); err != nil {
 		return err
 	}
+	defer d.warnAboutUnencryptedUpdates()
 	return d.commitOutput(outputDirectory, write)
 }
 

@@ -180,9 +180,9 @@ func (d *Directory) explainRecordsError(collection string, err error) error {
 		d.getRecordsPath(collection), collection, err)
 }
 
-// copyArtifacts copies the imported records that node has not been given, or that were imported again, to
-// getDestination of their collection. It verifies each copy, since the original is deleted once every executor has one.
-func (d *Directory) copyArtifacts(member *provision.Member, node ledger.NodeID, getDestination func(ledger.CollectionID) string) error {
+// visitArtifacts calls visit with the directory of each collection's imported records that node has not been given, or that
+// were imported again. It verifies them first, since they are deleted once every executor has a copy.
+func (d *Directory) visitArtifacts(member *provision.Member, node ledger.NodeID, visit func(id ledger.CollectionID, source string) error) error {
 	for _, collection := range member.Directory.Collections {
 		if node.Role() != ledger.RoleExecutor || member.GetAgreement(collection.ID).Secret == nil && !d.hasRecords(collection.Name) {
 			continue
@@ -193,11 +193,11 @@ func (d *Directory) copyArtifacts(member *provision.Member, node ledger.NodeID, 
 		if !d.hasRecords(collection.Name) {
 			continue
 		}
-		shard, destination := node.Cluster().Shard, getDestination(collection.ID)
-		if err := os.CopyFS(destination, os.DirFS(genesis.GetShardDirectory(d.getRecordsPath(collection.Name), shard))); err != nil {
+		source := genesis.GetShardDirectory(d.getRecordsPath(collection.Name), node.Cluster().Shard)
+		if err := d.verifyArtifact(collection.Name, node.Cluster().Shard, source); err != nil {
 			return err
 		}
-		if err := d.verifyArtifact(collection.Name, shard, destination); err != nil {
+		if err := visit(collection.ID, source); err != nil {
 			return err
 		}
 	}

@@ -71,7 +71,20 @@ func TestImportedRecordsAreVerifiedAtEveryHandOver(t *testing.T) {
 	c.requireTableCheck("a/records-*/0", earlierTable, func() error { return c.runStep("ac", c.sign) })
 	c.requireNoError(c.runStep("ac", c.accept))
 	c.requireTableCheck("a/records-*/0", earlierTable, func() error { return c.writeUpdates("updates") })
-	c.requireTableCheck("updates/a-s0-executor0/genesis-*", earlierTable, func() error { return c.applyUpdate("updates", "a-s0-executor0") })
+
+	encryptedPath, plaintext := c.findTable("updates/a-s0-executor0/genesis-*"), filepath.Join(c.root, "plaintext")
+	c.requireNoError(c.readUpdate(filepath.Join(c.root, "updates", firstExecutor)).DecryptRecords(filepath.Dir(encryptedPath), plaintext))
+	c.requireNoError(os.Truncate(encryptedPath, require.Value(os.Stat(encryptedPath)).Size()-1))
+	c.requireError(c.applyUpdate("updates", firstExecutor), "failed to decrypt and authenticate")
+	c.requireTableCheck("plaintext", earlierTable, func() error { return c.applyWithRecords(plaintext) })
+}
+
+// applyWithRecords applies the first executor's update in "updates", with an encrypted copy of source as its imported records.
+func (c ceremony) applyWithRecords(source string) error {
+	destination := c.listPaths("updates/a-s0-executor0/genesis-*")[0]
+	c.requireNoError(os.RemoveAll(destination))
+	c.requireNoError(c.readUpdate(filepath.Dir(destination)).AddRecords(source, destination))
+	return c.applyUpdate("updates", firstExecutor)
 }
 
 func TestImportedRecordsAreVerifiedInFirstBundles(t *testing.T) {
@@ -107,6 +120,5 @@ func TestWholeEarlierImportIsRefused(t *testing.T) {
 	c.requireError(c.importRecord("a", "a+c", "999"), "already signed with the digest")
 	c.requireNoError(c.importRecord("a", "a+c", "100"))
 	c.requireNoError(c.writeUpdates("updates"))
-	c.replaceTree(filepath.Dir(c.findTable("updates/a-s0-executor0/genesis-*")), earlier)
-	c.requireError(c.applyUpdate("updates", "a-s0-executor0"), "of another import")
+	c.requireError(c.applyWithRecords(earlier), "of another import")
 }

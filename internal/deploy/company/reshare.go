@@ -12,6 +12,7 @@ import (
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto/seal"
+	"pinegate.example/cordon/internal/deploy/envelope"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/reshare"
 	"pinegate.example/cordon/internal/deploy/wiring"
@@ -66,7 +67,7 @@ func (d *Directory) ReplaceExecutors(options BundleOptions) error {
 			if plan != nil {
 				err = d.writeBundle(stagingDirectory, member, plan, nodeConfig, false)
 			} else {
-				err = config.SaveNodeConfig(filepath.Join(stagingDirectory, ledger.NodeID(nodeConfig.Node).FormatName(d.getName()), provision.ConfigName), nodeConfig)
+				err = d.saveBundleConfig(stagingDirectory, nodeConfig)
 			}
 			if err != nil {
 				return err
@@ -221,10 +222,9 @@ func (d *Directory) writeReshareUpdates(
 			update.ReshareTranscript = wire.Encode(transcript.Encoded)
 			update.RecoverySalt = d.state.ExecutorKeys[uint32(node)].RecoverySalt
 		}
-		for _, parent := range []string{parentDirectory, filepath.Join(d.path, reshareUpdatesName)} {
-			if err := d.saveUpdate(filepath.Join(parent, node.FormatName(d.getName())), update); err != nil {
-				return err
-			}
+		path := filepath.Join(parentDirectory, node.FormatName(d.getName()))
+		if err := errors.Join(d.saveUpdate(path, &envelope.Content{Update: update}), d.keepReshareUpdate(update)); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/deploy/envelope/envelopetest"
 	"pinegate.example/cordon/internal/deploy/update"
 	"pinegate.example/cordon/internal/deploy/wiring"
-	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 )
 
@@ -43,7 +43,7 @@ func TestExecutorsAreReplacedInTurn(t *testing.T) {
 		_, err := d.WriteBundles(BundleOptions{Inventory: &wiring.Inventory{}, OutputDirectory: getPath("unused"), ReusedConfigPath: configPaths[index]})
 		c.requireError(err, "replacement is not finished")
 		c.requireNoError(d.FinishReshare(transcriptPath, getPath("filters%d", index)))
-		announced := require.Value(config.LoadNodeUpdate(getPath("filters%d/%s", index, ledger.ClusterID{Company: 1}.Orderer(0).FormatName("a")))).Config
+		announced := envelopetest.ReadContent(t, getPath("filters%d/%s", index, firstOrderer), getPath("bundles/%s/config.json", firstOrderer)).Update.Config
 		if keys := announced.Directory.ReleaseKeys; len(keys) != 1 || int(keys[0].Generation) != index+1 {
 			t.Errorf("the orderers' update has the release keys %v, expected generation %d", keys, index+1)
 		}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,6 +14,7 @@ import (
 	"pinegate.example/cordon/internal/backup"
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/deploy/envelope"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/restoreplan"
 	"pinegate.example/cordon/internal/deploy/update"
@@ -149,15 +149,15 @@ func (d *Directory) WriteRestore(plans []*restoreplan.Plan, options RestoreOptio
 		return err
 	}
 	d.state.ShareSwitch = nil // Every node applies its update before any starts.
-	options.extendUpdate = func(path string, update *wire.NodeUpdate) error {
-		node := ledger.NodeID(update.Config.Node)
+	options.extendUpdate = func(path string, content *envelope.Content) error {
+		update, node := content.Update, ledger.NodeID(content.Update.Config.Node)
 		update.RestorePlan = &wire.RestorePlan{Revision: d.state.Revision}
 		for index, plan := range plans {
 			if node.Role() != ledger.RoleFilter {
 				update.RestorePlan.Collections = append(update.RestorePlan.Collections, plan.BuildNodePlan(node, restarts[index]))
 			}
 		}
-		return d.writeLostConfig(path, update, plans, options)
+		return d.writeLostConfig(path, content, plans, options)
 	}
 	_, err = d.WriteUpdates(options.UpdateOptions)
 	return err
@@ -217,7 +217,11 @@ func (d *Directory) retireAllCertificates() error {
 		d.state.ReshareSerial = max(d.state.ReshareSerial, entry.Generation+1)
 	}
 	for _, node := range d.company.Parameters.ListCompanyNodes(d.company.GetID()) {
+		// The machine stays the same.
+		key := d.findEnvelopeKey(node, d.getCertificateGeneration(node))
 		setCertificateGeneration(manifest, node, d.state.ReshareSerial)
+		key.CertificateGeneration = d.state.ReshareSerial
+		d.setEnvelopeKey(node, key)
 	}
 	return d.signManifest()
 }
@@ -277,8 +281,8 @@ func checkConfigOrigin(directory *ledger.Directory, nodeConfig *wire.NodeConfig)
 	return nil
 }
 
-func (d *Directory) writeLostConfig(path string, nodeUpdate *wire.NodeUpdate, plans []*restoreplan.Plan, options RestoreOptions) error {
-	node := ledger.NodeID(nodeUpdate.Config.Node)
+func (d *Directory) writeLostConfig(path string, content *envelope.Content, plans []*restoreplan.Plan, options RestoreOptions) error {
+	node := ledger.NodeID(content.Update.Config.Node)
 	var latest *wire.NodeConfig
 	for _, nodeConfig := range options.LostConfigs {
 		if ledger.NodeID(nodeConfig.Node) == node && (latest == nil || nodeConfig.Revision > latest.Revision) {
@@ -288,7 +292,7 @@ func (d *Directory) writeLostConfig(path string, nodeUpdate *wire.NodeUpdate, pl
 	if latest == nil {
 		return nil
 	}
-	if err := update.CheckNodeKeys(latest, nodeUpdate); err != nil {
+	if err := update.CheckNodeKeys(latest, content.Update); err != nil {
 		return fmt.Errorf("nothing was written, because %s would refuse its update with the keys of its backup: %w. Pass a later key backup, "+
 			"or omit this one, restore the other nodes, and then replace that node; see docs/replacement.md", node.FormatName(d.getName()), err)
 	}
@@ -300,7 +304,8 @@ func (d *Directory) writeLostConfig(path string, nodeUpdate *wire.NodeUpdate, pl
 	if err := config.SaveNodeConfig(filepath.Join(path, provision.ConfigName), latest); err != nil {
 		return err
 	}
-	if err := os.WriteFile(filepath.Join(path, config.UpdateKeyBackupMarkerName), nil, 0o600); err != nil || options.Inventory == nil {
+	content.IsFromKeyBackup = true
+	if err := d.storeEnvelopeKey(latest, d.getCertificateGeneration(node)); err != nil || options.Inventory == nil {
 		return err
 	}
 	plan, planErr := d.buildPublishedPlan(options.Inventory)

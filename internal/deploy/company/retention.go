@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
@@ -43,18 +42,15 @@ func (d *Directory) recordIssuedRetentions(revision uint64) {
 	}
 }
 
-// saveUpdate writes update, its RetentionRevisions and its RevisionTags to the directory path.
-func (d *Directory) saveUpdate(path string, update *wire.NodeUpdate) error {
-	revisions := config.RetentionRevisions{}
+// listRetentionRevisions returns the value of envelope.Content.RetentionRevisions.
+func (d *Directory) listRetentionRevisions() map[string]uint64 {
+	revisions := map[string]uint64{}
 	for name, c := range d.state.Collections {
 		if c.IssuedRetention != nil {
 			revisions[name] = c.IssuedRetention.Revision
 		}
 	}
-	if err := config.SaveNodeUpdate(path, update); err != nil {
-		return err
-	}
-	return errors.Join(revisions.Save(path), d.state.RevisionTags.Save(path))
+	return revisions
 }
 
 // Retain approves retention for the named collection, and returns the company's last revision of the version retention.

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-
-	"pinegate.example/cordon/internal/config"
 )
 
 // A node whose last revision is older than the last maxRevisionTagCount cannot tell which copy of the directory has issued it.
@@ -15,7 +13,7 @@ const maxRevisionTagCount, revisionTagBytes = 256, 12
 // addRevisionTag gives the current revision a new tag, which the nodes' certificates then carry. Every update
 // of that revision must have a certificate, since a node with one of version 0.3.0 takes a tag of its revision for another copy's.
 func (d *Directory) addRevisionTag() error {
-	tag, tags := make([]byte, revisionTagBytes), config.RevisionTags{}
+	tag, tags := make([]byte, revisionTagBytes), map[uint64][]byte{}
 	if _, err := io.ReadFull(d.env.Random, tag); err != nil {
 		return fmt.Errorf("generate the tag of revision %d: %w", d.state.Revision, err)
 	}

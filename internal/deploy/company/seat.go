@@ -3,10 +3,8 @@ package company
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 
-	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/ledger"
@@ -121,7 +119,7 @@ func (d *Directory) ReplaceNode(options BundleOptions) (needsUpdatesFirst bool, 
 		if nodeConfig.Revision = d.state.Revision; plan != nil {
 			return d.writeBundle(stagingDirectory, member, plan, nodeConfig, false)
 		}
-		return config.SaveNodeConfig(filepath.Join(stagingDirectory, node.FormatName(d.getName()), provision.ConfigName), nodeConfig)
+		return d.saveBundleConfig(stagingDirectory, nodeConfig)
 	}
 	if node.Role() == ledger.RoleExecutor {
 		return false, errors.New("an executor's share must be reshared; run \"cordon company replace-executor\"")

@@ -9,6 +9,8 @@ import (
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/deploy/envelope"
+	"pinegate.example/cordon/internal/deploy/envelope/envelopetest"
 	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
@@ -53,7 +55,7 @@ func TestReplacementReachesEveryCollection(t *testing.T) {
 		bytes.Contains(state, []byte(base64.StdEncoding.EncodeToString(second.SigningSeed))) {
 		t.Error("the replacement has data or no new key, or the directory keeps its key")
 	}
-	if _, err := config.LoadNodeUpdate(filepath.Join(c.root, "a-s0-orderer1/a-s0-orderer1")); err == nil {
+	if _, err := envelope.Load(filepath.Join(c.root, "a-s0-orderer1/a-s0-orderer1")); err == nil {
 		t.Error("there is an update for the old machine")
 	}
 
@@ -63,7 +65,7 @@ func TestReplacementReachesEveryCollection(t *testing.T) {
 		_, err := d.WriteUpdates(UpdateOptions{OutputDirectory: filepath.Join(c.root, "updates")})
 		return err
 	})
-	update := require.Value(config.LoadNodeUpdate(filepath.Join(c.root, "updates/a-s0-orderer0")))
+	update := envelopetest.ReadContent(t, filepath.Join(c.root, "updates/a-s0-orderer0"), filepath.Join(c.root, "first/a-s0-orderer0/config.json")).Update
 	for _, collection := range require.Value(ledger.NewDirectory(update.Config.Directory, crypto.NewSuite())).Collections {
 		generation, isApproved := collection.Seats[0].Generation, false
 		for _, approval := range collection.Approvals {

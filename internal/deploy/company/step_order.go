@@ -10,10 +10,13 @@ import (
 	"path/filepath"
 	"slices"
 
+	"pinegate.example/cordon/internal/boundedfile"
 	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/deploy/envelope"
 	"pinegate.example/cordon/internal/deploy/nodestate"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -77,12 +80,11 @@ func (d *Directory) requireShareSwitch(replaced ledger.NodeID) error {
 func (d *Directory) rewriteReshareUpdates(outputDirectory string) error {
 	return d.commitUpdates(outputDirectory, func(stagingDirectory string) error {
 		for _, node := range d.listUnconfirmedNodes(d.company.Parameters.ListCompanyNodes(d.company.GetID()), d.state.ShareSwitch.Revision) {
-			name := node.FormatName(d.getName())
-			update, err := config.LoadNodeUpdate(filepath.Join(d.path, reshareUpdatesName, name))
+			update, err := d.loadReshareUpdate(node)
 			if errors.Is(err, fs.ErrNotExist) {
 				continue
 			} else if err == nil {
-				err = d.saveUpdate(filepath.Join(stagingDirectory, name), update)
+				err = d.saveUpdate(filepath.Join(stagingDirectory, node.FormatName(d.getName())), &envelope.Content{Update: update})
 			}
 			if err != nil {
 				return err
@@ -90,6 +92,28 @@ func (d *Directory) rewriteReshareUpdates(outputDirectory string) error {
 		}
 		return nil
 	})
+}
+
+func (d *Directory) getReshareUpdatePath(node ledger.NodeID) string {
+	return filepath.Join(d.path, reshareUpdatesName, node.FormatName(d.getName()), envelope.FileName)
+}
+
+// keepReshareUpdate stores update for rewriteReshareUpdates, without an envelope. It has no secret that the directory lacks.
+func (d *Directory) keepReshareUpdate(update *wire.NodeUpdate) error {
+	path := d.getReshareUpdatePath(ledger.NodeID(update.Config.Node))
+	content, err := config.EncodeNodeUpdate(update)
+	if err := errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700)); err != nil {
+		return err
+	}
+	return durable.ReplaceFile(path, content, 0o600)
+}
+
+func (d *Directory) loadReshareUpdate(node ledger.NodeID) (*wire.NodeUpdate, error) {
+	content, err := boundedfile.Read(d.getReshareUpdatePath(node), maxFileBytes)
+	if err != nil {
+		return nil, err
+	}
+	return config.DecodeNodeUpdate(content)
 }
 
 func (d *Directory) removeReshareUpdates() error {

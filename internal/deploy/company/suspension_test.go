@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/deploy/restoreplan"
 	"pinegate.example/cordon/internal/ledger"
@@ -19,7 +18,7 @@ import (
 // requireSuspension checks the orderer's update in output, and the directory's open steps.
 func (c ceremony) requireSuspension(output string, expected bool) {
 	c.Helper()
-	suspension := require.Value(config.LoadNodeUpdate(filepath.Join(c.root, output, "a-s0-orderer0"))).Config.ClientSuspension
+	suspension := c.readUpdate(filepath.Join(c.root, output, "a-s0-orderer0")).Update.Config.ClientSuspension
 	c.runSteps("a", func(d *Directory) error {
 		steps, err := d.ListNextSteps()
 		isListed := slices.ContainsFunc(steps, func(step string) bool { return strings.Contains(step, "resume-clients") })
@@ -144,7 +143,7 @@ func TestResumeClientsLiftsUnknownSuspensionOnlyAfterRecovery(t *testing.T) {
 	resumeAndUpdate := func(output string) *wire.ClientSuspension {
 		c.runSteps("a", (*Directory).ResumeClients)
 		c.updateNodes(output)
-		return require.Value(config.LoadNodeUpdate(filepath.Join(c.root, output, firstOrderer))).Config.ClientSuspension
+		return c.readUpdate(filepath.Join(c.root, output, firstOrderer)).Update.Config.ClientSuspension
 	}
 	restore := c.backUpDirectory()
 	if suspension := resumeAndUpdate("advance"); suspension != nil {

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/deploy/envelope"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/keyring"
@@ -34,7 +34,7 @@ type UpdateOptions struct {
 	replaced    ledger.NodeID
 	writeBundle func(stagingDirectory string) error
 	// extendUpdate, unless nil, may modify each update, and add files to its directory.
-	extendUpdate func(path string, update *wire.NodeUpdate) error
+	extendUpdate func(path string, content *envelope.Content) error
 }
 
 // WriteUpdates writes, for each node, the company's collections and partners, the secrets that it
@@ -128,13 +128,17 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 			if err == nil {
 				err = d.saveIssuedKeys(update.Config)
 			}
-			path := filepath.Join(stagingDirectory, node.FormatName(d.getName()))
+			path, content := filepath.Join(stagingDirectory, node.FormatName(d.getName())), &envelope.Content{Update: update}
 			if err == nil && options.extendUpdate != nil {
-				err = options.extendUpdate(path, update)
+				err = options.extendUpdate(path, content)
 			}
 			if err == nil {
-				getGenesisPath := func(id ledger.CollectionID) string { return config.GetUpdateGenesisPath(path, uint64(id)) }
-				err = errors.Join(d.saveUpdate(path, update), d.copyArtifacts(member, node, getGenesisPath))
+				err = d.visitArtifacts(member, node, func(id ledger.CollectionID, source string) error {
+					return content.AddRecords(source, envelope.GetRecordsPath(path, id))
+				})
+			}
+			if err == nil {
+				err = d.saveUpdate(path, content)
 			}
 			if err != nil {
 				return err

@@ -10,7 +10,8 @@ import (
 	"testing"
 
 	"pinegate.example/cordon/internal/config"
-	"pinegate.example/cordon/internal/deploy/update"
+	"pinegate.example/cordon/internal/deploy/envelope"
+	"pinegate.example/cordon/internal/deploy/envelope/envelopetest"
 	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
@@ -42,6 +43,8 @@ func TestNoUpdateHasSignatureOfUnconfirmedKey(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)
 	c.requireNoError(errors.Join(c.rotateKeys("a", "a"), c.writeUpdates("shares"), c.writeUpdates("later")))
+	retiredPath := filepath.Join(c.root, "retired.json")
+	c.requireNoError(config.SaveNodeConfig(retiredPath, c.readConfig(allOrderers[3])))
 	c.replaceMachine(allOrderers[3], &wiring.Inventory{})
 	var signature []byte
 	c.runSteps("a", func(d *Directory) error {
@@ -49,7 +52,15 @@ func TestNoUpdateHasSignatureOfUnconfirmedKey(t *testing.T) {
 		return nil
 	})
 	countHolders := func() (holderCount int) {
-		for _, path := range append(c.listPaths("*/*/update.json"), c.listPaths("bundles/a/*/config.json")...) {
+		for _, path := range c.listPaths("*/*/update.json") {
+			directory := filepath.Dir(path)
+			configPath := c.getConfigPath(filepath.Base(directory))
+			if filepath.Base(directory) == allOrderers[3] && require.Value(envelope.Load(directory)).Revision <= 2 {
+				configPath = retiredPath
+			}
+			holderCount += bytes.Count(require.Value(config.EncodeNodeUpdate(envelopetest.ReadContent(t, directory, configPath).Update)), signature)
+		}
+		for _, path := range c.listPaths("bundles/a/*/config.json") {
 			holderCount += bytes.Count(require.Value(os.ReadFile(path)), signature)
 		}
 		return holderCount
@@ -163,8 +174,7 @@ func TestStatesGiveDirectoryTheUpdateKeys(t *testing.T) {
 	c.requireNoError(errors.Join(c.rotateKeys("a", "a"), c.writeUpdates("lost"), c.writeUpdates("copied")))
 	c.updateNodes("later", firstExecutor)
 	c.requireKeysOf("lost")
-	_, err := update.Apply(c.Context(), filepath.Join(c.root, "copies", firstExecutor, "config.json"), filepath.Join(c.root, "copied", firstExecutor))
-	c.requireError(err, `key epoch 1 of collection "a" is in an earlier update`)
+	c.requireError(c.applyDecryptedToCopy("copied"), `key epoch 1 of collection "a" is in an earlier update`)
 }
 
 func TestRecoveryKeepsKeysOfLostUpdate(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/company"
+	"pinegate.example/cordon/internal/deploy/envelope"
 	"pinegate.example/cordon/internal/deploy/genesis"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
@@ -159,6 +160,7 @@ func (p *preparation) writeDeployment(ctx context.Context) error {
 		if err := company.GenerateUpdateSecret(p.env.Random, consortium.Nodes[index]); err != nil {
 			return err
 		}
+		consortium.Nodes[index].SigningSeed = envelope.GetSeed(consortium.Nodes[index])
 		return p.writeNode(node, consortium.Nodes[index], consortium.GetMember(node.ID.Cluster().Company).Directory, artifacts)
 	}); err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/daemon"
+	"pinegate.example/cordon/internal/deploy/envelope"
 	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node/host"
@@ -42,6 +43,9 @@ func collectState(ctx context.Context, nodeConfig *wire.NodeConfig) (State, erro
 	state := State{
 		Node: node, ProgramVersion: host.GetProgramVersion(), NewestFormat: ledger.CurrentFormat, Revision: nodeConfig.Revision, WrittenAt: time.Now().Unix(),
 		ShareGeneration: ledger.FindEncodedClusterKeys(nodeConfig.Directory, node.Cluster()).GetShareGeneration(),
+	}
+	if state.EnvelopeKey, err = envelope.DerivePublicKey(nodeConfig); err != nil {
+		return State{}, err
 	}
 	if len(nodeConfig.UpdateSecret) > 0 {
 		key, err := seal.NewCollectionKey(nodeConfig.UpdateSecret)

@@ -33,6 +33,8 @@ type State struct {
 	WrittenAt int64 `json:"written_at,omitempty"`
 	// ShareGeneration is that of the node's cluster in its configuration.
 	ShareGeneration uint32 `json:"share_generation"`
+	// EnvelopeKey is the public key to which the node's updates are encrypted. A state of v0.4.0 and an export have none.
+	EnvelopeKey []byte `json:"envelope_key,omitempty"`
 	// UpdateKey is the public key of an executor's update secret, if it has one.
 	UpdateKey   []byte       `json:"update_key,omitempty"`
 	Collections []Collection `json:"collections"`
@@ -82,6 +84,8 @@ func (s State) checkFields() error {
 		return fmt.Errorf("program_version does not match %s", versionPattern)
 	case s.NewestFormat < ledger.Format2 || s.NewestFormat > maxFormat:
 		return fmt.Errorf("newest_format is outside %d..%d", ledger.Format2, maxFormat)
+	case len(s.EnvelopeKey) > 0 && len(s.EnvelopeKey) != publicKeyBytes:
+		return fmt.Errorf("envelope_key is not a key of %d bytes", publicKeyBytes)
 	case len(s.UpdateKey) > 0 && (!isExecutor || len(s.UpdateKey) != publicKeyBytes):
 		return fmt.Errorf("update_key is not an executor's key of %d bytes", publicKeyBytes)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/daemon"
+	"pinegate.example/cordon/internal/deploy/envelope"
 	"pinegate.example/cordon/internal/deploy/nodestate"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node/host"
@@ -59,7 +60,7 @@ func applyAndWriteState(ctx context.Context, configPath, updateDirectory string,
 }
 
 func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfterLoss bool) (Outcome, error) {
-	update, err := config.LoadNodeUpdate(updateDirectory)
+	sealed, err := envelope.Load(updateDirectory)
 	if errors.Is(err, fs.ErrNotExist) && !durable.IsAbsent(getPendingReloadPath(updateDirectory)) {
 		return resumeReload(ctx, configPath, updateDirectory)
 	}
@@ -74,6 +75,11 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 	if err != nil {
 		return "", err
 	}
+	content, err := OpenEnvelope(sealed, stored)
+	if err != nil {
+		return "", fmt.Errorf("update %s: %w", updateDirectory, err)
+	}
+	update := content.Update
 	merged, approvals := stored, extractExecutorApprovals(update)
 	pending, _ := loadPendingReload(updateDirectory) // Only a repetition finds the file.
 	if !isMerged(stored, update.Config) {
@@ -81,21 +87,17 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 		if !hasChecksum {
 			adoptPublicValues(stored, update.Config)
 		}
-		retentionRevisions, err := config.LoadRetentionRevisions(updateDirectory)
-		if err != nil {
-			return "", err
-		}
-		if merged, err = mergeConfig(stored, update, approvals, retentionRevisions); err == nil {
+		if merged, err = mergeConfig(stored, update, approvals, content.RetentionRevisions); err == nil {
 			err = checkApprovedKeys(merged, approvals)
 		}
 		if err == nil && update.RestorePlan == nil {
-			err = checkReplacedSettings(stored, merged, updateDirectory)
+			err = checkReplacedSettings(stored, merged, content.RevisionTags)
 		}
 		if err == nil && !hasChecksum {
 			err = checkStoredSecrets(merged, approvals)
 		}
 		if err == nil {
-			newCollections, err = listNewCollections(stored, update, paths.DataDirectory, updateDirectory, isAfterLoss)
+			newCollections, err = listNewCollections(stored, content, paths.DataDirectory, isAfterLoss)
 		}
 		if err == nil {
 			err = installRestorePlan(update, paths.DataDirectory)
@@ -103,7 +105,7 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 		if err != nil {
 			return "", fmt.Errorf("update %s: %w", updateDirectory, err)
 		}
-		incoming := incomingWriter{paths.DataDirectory, updateDirectory, merged, isAfterLoss}
+		incoming := incomingWriter{paths.DataDirectory, updateDirectory, content, merged, isAfterLoss}
 		if err := incoming.writeCollections(newCollections); err != nil {
 			return "", errors.Join(err, incoming.removeCollections(newCollections))
 		}
@@ -140,10 +142,24 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 	case before == nil:
 		return OutcomeNeedsRestart, os.RemoveAll(getPendingReloadPath(updateDirectory))
 	case isLoaded:
-		return "", fmt.Errorf("update %s: %w", updateDirectory, newRevisionError(update.Config, stored))
+		return "", fmt.Errorf("update %s: %w", updateDirectory, NewRevisionError(sealed.Revision, stored))
 	default:
 		return pending.awaitOutcome(ctx, configPath, paths.AdminSocket, updateDirectory)
 	}
+}
+
+// OpenEnvelope returns the content of sealed, if the company has signed it for the node with current, and the node is not at a later revision.
+func OpenEnvelope(sealed *envelope.Envelope, current *wire.NodeConfig) (*envelope.Content, error) {
+	content, err := sealed.Open(current)
+	isOtherKey := errors.Is(err, envelope.ErrOtherKey)
+	switch {
+	case err == nil && sealed.Revision < current.Revision, isOtherKey && sealed.Revision <= current.Revision:
+		return nil, NewRevisionError(sealed.Revision, current)
+	case isOtherKey:
+		return nil, fmt.Errorf("%w. If this machine is retired because it was replaced, the update is for its replacement. Otherwise the company directory "+
+			"is an old copy or has another bundle's key, so confirm this node's state, and follow \"cordon company status\"", err)
+	}
+	return content, err
 }
 
 // retiresInnerCertificates reports whether every filter and executor has a higher certificate generation in later than
@@ -168,9 +184,9 @@ func findGeneration(nodeConfig *wire.NodeConfig, node ledger.NodeID) uint32 {
 func removeUpdate(directory string) error {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), config.UpdateGenesisPrefix) || entry.Name() == config.RetentionRevisionsName || entry.Name() == config.RevisionTagsName {
+		if strings.HasPrefix(entry.Name(), envelope.RecordsPrefix) {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
 		}
 	}
-	return errors.Join(err, os.Remove(filepath.Join(directory, config.UpdateName)), durable.SyncPath(directory))
+	return errors.Join(err, os.Remove(filepath.Join(directory, envelope.FileName)), durable.SyncPath(directory))
 }

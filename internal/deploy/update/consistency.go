@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
@@ -19,7 +18,7 @@ import (
 // checkConsistency returns an error if changes, whose directory is later, omits or contradicts something that the node
 // holds. A company directory only ever gains collections, approvals and generations of keys, so such an update comes
 // from an old copy of it. The revision does not show that, because the copy counts on from its own.
-func checkConsistency(current, changes *wire.NodeConfig, later *ledger.Directory, retentionRevisions config.RetentionRevisions) error {
+func checkConsistency(current, changes *wire.NodeConfig, later *ledger.Directory, retentionRevisions map[string]uint64) error {
 	earlier, err := ledger.NewDirectory(current.Directory, crypto.NewSuite())
 	if err != nil {
 		return err
@@ -73,7 +72,7 @@ func checkCollectionsKept(earlier, later *ledger.Directory) error {
 }
 
 // checkSettingsKept allows another log retention only if the company directory set it after the node's revision.
-func checkSettingsKept(current *wire.NodeConfig, earlier, later *ledger.Directory, retentionRevisions config.RetentionRevisions) error {
+func checkSettingsKept(current *wire.NodeConfig, earlier, later *ledger.Directory, retentionRevisions map[string]uint64) error {
 	for _, updated := range later.Collections {
 		revision, hasRevision := retentionRevisions[updated.Name]
 		if held := earlier.FindCollection(updated.ID); held != nil && hasRevision && revision <= current.Revision &&
@@ -90,10 +89,9 @@ func checkSettingsKept(current *wire.NodeConfig, earlier, later *ledger.Director
 
 // checkReplacedSettings covers the settings that every update replaces, so that an earlier value shows no gap. It lets
 // an update change them only if the same copy of the company directory has issued the node's certificate.
-func checkReplacedSettings(current, merged *wire.NodeConfig, updateDirectory string) error {
-	tags, err := config.LoadRevisionTags(updateDirectory)
-	if err != nil || !transport.HasOtherRevisionTag(current.Tls.GetCertificate(), ledger.NodeID(current.Node), current.Revision, tags) {
-		return err
+func checkReplacedSettings(current, merged *wire.NodeConfig, tags map[uint64][]byte) error {
+	if !transport.HasOtherRevisionTag(current.Tls.GetCertificate(), ledger.NodeID(current.Node), current.Revision, tags) {
+		return nil
 	}
 	var setting string
 	switch {

@@ -10,9 +10,9 @@ import (
 	"slices"
 	"syscall"
 
-	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/daemon"
+	"pinegate.example/cordon/internal/deploy/envelope"
 	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/durable"
@@ -28,6 +28,7 @@ const storeReserveBytes = 128 << 20
 // until its configuration has the collection.
 type incomingWriter struct {
 	dataDirectory, updateDirectory string
+	content                        *envelope.Content
 	merged                         *wire.NodeConfig
 	// isAfterLoss lets an executor go without imported records, which it then fetches from its cluster.
 	isAfterLoss bool
@@ -40,7 +41,7 @@ func (w incomingWriter) writeCollections(newCollections []uint64) error {
 		return err
 	}
 	for _, collection := range directory.Collections {
-		source := config.GetUpdateGenesisPath(w.updateDirectory, uint64(collection.ID))
+		source := envelope.GetRecordsPath(w.updateDirectory, collection.ID)
 		switch {
 		case !durable.IsAbsent(source):
 			err = w.writeDirectory(collection, func(path string) error { return w.copyGenesis(collection, source, path) })
@@ -100,15 +101,16 @@ func (w incomingWriter) checkStartsEmpty(collection *ledger.Collection, source s
 	return err
 }
 
-// copyGenesis copies the imported records at source, and verifies the copy.
+// copyGenesis decrypts the imported records at source, and verifies the copy.
 func (w incomingWriter) copyGenesis(collection *ledger.Collection, source, destination string) error {
 	if err := checkFreeSpace(source, w.dataDirectory); err != nil {
 		return err
 	}
-	if err := os.CopyFS(destination, os.DirFS(source)); err != nil {
-		return err
+	err := w.content.DecryptRecords(source, destination)
+	if err == nil {
+		_, err = keyring.OpenGenesis(w.merged, collection, destination)
 	}
-	if _, err := keyring.OpenGenesis(w.merged, collection, destination); err != nil {
+	if err != nil {
 		return fmt.Errorf("%w. Copy %s again or, if another executor of this cluster has "+
 			"the records, delete it and pass --after-loss, and this one will fetch them", err, source)
 	}

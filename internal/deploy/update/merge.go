@@ -1,28 +1,25 @@
 package update
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
-	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/deploy/envelope"
 	"pinegate.example/cordon/internal/deploy/reshare"
 	"pinegate.example/cordon/internal/keyring"
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/wire"
 )
 
 // mergeConfig returns current with the changes of update. approvals is the result of extractExecutorApprovals.
-func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate, approvals []*wire.ChangeApproval, retentionRevisions config.RetentionRevisions) (*wire.NodeConfig, error) {
+func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate, approvals []*wire.ChangeApproval, retentionRevisions map[string]uint64) (*wire.NodeConfig, error) {
 	changes := update.Config
 	directory, err := ledger.NewDirectory(changes.GetDirectory(), crypto.NewSuite())
 	if err != nil {
@@ -30,16 +27,13 @@ func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate, approvals []
 	}
 	node := ledger.NodeID(current.Node)
 	switch {
-	case changes.Node != current.Node:
-		return nil, fmt.Errorf("it is for %s, but this node is %s", directory.FormatNodeName(ledger.NodeID(changes.Node)), directory.FormatNodeName(node))
-	case !bytes.Equal(findAuthorityKey(changes), findAuthorityKey(current)):
-		return nil, errors.New("it is from another company directory")
 	case changes.Revision <= current.Revision:
-		return nil, newRevisionError(changes, current)
+		return nil, NewRevisionError(changes.Revision, current)
 	case len(changes.UpdateSecret) > 0 || len(changes.EscrowSecrets) > 0:
 		return nil, errors.New("it has escrowed keys of v0.2.0; apply it with that program, and write later updates with this one")
 	}
 	merged := proto.CloneOf(current)
+	merged.SigningSeed = envelope.GetSeed(current)
 	if err := recoverShare(merged, directory, update); err != nil {
 		return nil, err
 	}
@@ -80,24 +74,16 @@ func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate, approvals []
 	return merged, nil
 }
 
-func newRevisionError(changes, current *wire.NodeConfig) error {
+// NewRevisionError explains the refusal of an update with revision, which the node with current has reached.
+func NewRevisionError(revision uint64, current *wire.NodeConfig) error {
 	return fmt.Errorf("it has revision %d, and the node is already at revision %d; if the company directory is from a backup, "+
-		"confirm every node's state, and follow \"cordon company status\"", changes.Revision, current.Revision)
+		"confirm every node's state, and follow \"cordon company status\"", revision, current.Revision)
 }
 
 // isMerged reports whether current is the result of the update with changes.
 func isMerged(current, changes *wire.NodeConfig) bool {
 	return changes.GetNode() == current.Node && changes.GetRevision() == current.Revision &&
 		proto.Equal(changes.GetDirectory(), current.Directory) && (changes.GetTls() == nil || proto.Equal(changes.Tls, current.Tls))
-}
-
-func findAuthorityKey(nodeConfig *wire.NodeConfig) []byte {
-	for _, company := range nodeConfig.Directory.GetCompanies() {
-		if ledger.CompanyID(company.GetId()) == ledger.NodeID(nodeConfig.Node).Cluster().Company {
-			return company.AuthorityKey
-		}
-	}
-	return nil
 }
 
 func mergeAddresses(merged, changes *wire.NodeConfig) error {
@@ -168,7 +154,8 @@ func checkSecrets(merged *wire.NodeConfig, directory *ledger.Directory) error {
 // collection, and that never ends if over f of its cluster do. An executor would lack the imported records. A node without
 // data recovers anyway, and so must one with a configuration from a key backup, whose lost machine may have voted in them.
 // For any other, isAfterLoss means that the operator makes the assertion for the collections of the skipped updates.
-func listNewCollections(current *wire.NodeConfig, update *wire.NodeUpdate, dataDirectory, updateDirectory string, isAfterLoss bool) ([]uint64, error) {
+func listNewCollections(current *wire.NodeConfig, content *envelope.Content, dataDirectory string, isAfterLoss bool) ([]uint64, error) {
+	update := content.Update
 	earlier, earlierErr := ledger.NewDirectory(current.Directory, crypto.NewSuite())
 	later, err := ledger.NewDirectory(update.Config.Directory, crypto.NewSuite())
 	if err := errors.Join(earlierErr, err); err != nil {
@@ -183,8 +170,7 @@ func listNewCollections(current *wire.NodeConfig, update *wire.NodeUpdate, dataD
 			return nil, fmt.Errorf("it has no descriptor of its new collection with ID %d", id)
 		}
 	}
-	isFromKeyBackup := !durable.IsAbsent(filepath.Join(updateDirectory, config.UpdateKeyBackupMarkerName))
-	if entries, _ := os.ReadDir(dataDirectory); len(entries) == 0 || isFromKeyBackup || ledger.NodeID(current.Node).Role() == ledger.RoleFilter {
+	if entries, _ := os.ReadDir(dataDirectory); len(entries) == 0 || content.IsFromKeyBackup || ledger.NodeID(current.Node).Role() == ledger.RoleFilter {
 		return ids, nil
 	}
 	for _, collection := range later.Collections {

@@ -12,6 +12,7 @@ import (
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/daemon"
+	"pinegate.example/cordon/internal/deploy/envelope"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node/host"
 	"pinegate.example/cordon/internal/storage/durable"
@@ -37,7 +38,7 @@ func getPendingReloadPath(updateDirectory string) string {
 
 // IsUnfinished reports whether updateDirectory has an update, or what an unfinished call of Apply has left of one.
 func IsUnfinished(updateDirectory string) bool {
-	_, updateErr := os.Stat(filepath.Join(updateDirectory, config.UpdateName))
+	_, updateErr := os.Stat(filepath.Join(updateDirectory, envelope.FileName))
 	_, reloadErr := os.Stat(getPendingReloadPath(updateDirectory))
 	return updateErr == nil || reloadErr == nil
 }
