@@ -5,6 +5,9 @@ func init() {
 	mutations = append(mutations, []mutation{
 		disable("Imported table matches its manifest", verify, "!a.manifest.ChunkList.matchesChunk(index, chunk)"),
 		disable("Imported records match the descriptor", "internal/keyring/genesis.go", "!key.IsGenesisRoot(collection, shard, artifact.Root)"),
+		disable("Update has the company's signature", "internal/deploy/envelope/envelope.go", "!verifier.Verify(e.frameFields(), e.Signature)"),
+		disable("Update is for this node", "internal/deploy/envelope/envelope.go", "e.Node != node"),
+		disable("Envelope key: not from an earlier certificate", "internal/deploy/company/envelope_keys.go", "revision < known.Revision"),
 		disable("Update keeps approvals", consistency, "!isKept"),
 		disable("Update keeps orderer keys", consistency, "!extendsOrdererKeys(held, updated)"),
 		disable("Update keeps collection keys", consistency, "!proto.Equal(updated.Share, held.GetShare())"),

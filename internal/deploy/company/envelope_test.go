@@ -159,16 +159,16 @@ func TestStatesGiveDirectoryTheEnvelopeKeys(t *testing.T) {
 
 func TestReplacedMachineDecryptsNoLaterUpdate(t *testing.T) {
 	t.Parallel()
-	c := startBundledCeremony(t)
 	for _, node := range []string{firstFilter, firstOrderer, firstExecutor} {
+		c := startBundledCeremony(t)
 		retired := c.readConfig(node)
 		c.replaceMachine(node, &wiring.Inventory{})
-		c.requireNoError(c.writeUpdates("after-" + node))
-		if _, err := require.Value(envelope.Load(filepath.Join(c.root, "after-"+node, node))).Open(retired); !errors.Is(err, envelope.ErrOtherKey) {
+		c.requireNoError(c.writeUpdates("later"))
+		if _, err := require.Value(envelope.Load(filepath.Join(c.root, "later", node))).Open(retired); !errors.Is(err, envelope.ErrOtherKey) {
 			t.Errorf("the retired machine of %s opens its successor's update with the error %v", node, err)
 		}
 		for _, name := range c.listBundledNodes() {
-			c.requireNoError(c.applyUpdate("after-"+node, name))
+			c.requireNoError(c.applyUpdate("later", name))
 		}
 	}
 }
