@@ -118,6 +118,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [Provisioning for distrustful companies and separate machines](provisioning.md)
 - [Updates, backups and monitoring](operations.md)
 - [Nodes report their state to the company directory](signed-node-state.md)
+- [Signed updates, pushed by operator hosts](pushed-updates.md)
 - [Steps that the company directory refuses](step-order.md)
 - [Upgrading one node at a time](rolling-upgrade.md)
 - [One format change, as a key rotation](format-change.md). From format 2 on, it is **superseded** by [Upgrading one node at a time](rolling-upgrade.md).

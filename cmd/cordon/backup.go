@@ -59,7 +59,7 @@ func newBackupKeysCommand() *cobra.Command {
 	}
 	addRequiredFlag(command, &configPath, "config", "the node's configuration `file`")
 	addRequiredFlag(command, &publicKeyPath, "public-key", "the public `file` from \"cordon backup create-key\"")
-	addRequiredFlag(command, &outputPath, "output", "new `file`, whose name ends in "+nodeKeysSuffix)
+	addRequiredFlag(command, &outputPath, "output", "new `file`, whose name ends in "+keybackup.Suffix)
 	return command
 }
 

@@ -60,7 +60,7 @@ func newRootCommand() *cobra.Command {
 	addSection("Transactions", append(transactionCommands, newGatewayCommand(), newRelayCommand())...)
 	addSection("Queries", handleInterrupts(append(newQueryCommands(), newExportCommand(), newMirrorCommand())...)...)
 	addSection("Provisioning", newCompanyCommand(), newCollectionCommand(), newImportCommand(), newClientCommand(), newOperatorCommand())
-	addSection("Operations", newNodeCommand(), newBackupCommand(), newNetCommand(), newStatusCommand(), newAuditCommand())
+	addSection("Operations", newNodeCommand(), newFleetCommand(), newBackupCommand(), newNetCommand(), newStatusCommand(), newAuditCommand())
 	enforceStrictFlags(root)
 	root.PersistentPreRunE = checkFlagPrerequisites
 	return root

@@ -16,15 +16,13 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-const nodeKeysSuffix = ".keys"
-
 func newCompanyRestoreCommand() *cobra.Command {
 	var inventoryPath, secretKeyPath string
 	var skippedNames []string
 	var options company.RestoreOptions
 	var command *cobra.Command
 	const summary = "Write the updates that bring the company back from its backups and stopped nodes"
-	command = newDirectoryCommand("restore (REPORT | BACKUP | NODE"+nodeKeysSuffix+")...", summary, func(directory *company.Directory) (_ string, err error) {
+	command = newDirectoryCommand("restore (REPORT | BACKUP | NODE"+keybackup.Suffix+")...", summary, func(directory *company.Directory) (_ string, err error) {
 		if options.Inventory, err = loadOptionalInventory(inventoryPath); err != nil {
 			return "", err
 		}
@@ -66,7 +64,7 @@ func loadKeyBackups(paths []string, secretKeyPath string) (lostConfigs []*wire.N
 		switch {
 		case err != nil:
 			return nil, nil, err
-		case info.IsDir() || !strings.HasSuffix(path, nodeKeysSuffix):
+		case info.IsDir() || !strings.HasSuffix(path, keybackup.Suffix):
 			otherPaths = append(otherPaths, path)
 		case secretKeyPath == "":
 			return nil, nil, errors.New("--secret-key is required to read " + path)

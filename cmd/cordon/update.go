@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pinegate.example/cordon/internal/deploy/company"
+	"pinegate.example/cordon/internal/deploy/keybackup"
 	"pinegate.example/cordon/internal/deploy/local"
 	"pinegate.example/cordon/internal/deploy/nodestate"
 	"pinegate.example/cordon/internal/deploy/update"
@@ -24,7 +25,7 @@ func newUpdateCommand() *cobra.Command {
 			return "", err
 		}
 		revision, err := directory.WriteUpdates(options)
-		return fmt.Sprintf("Wrote revision %d to %s. Next, on one node of each cluster at a time and executors first: cordon node apply", revision, options.OutputDirectory) +
+		return fmt.Sprintf("Wrote revision %d to %s. Next, on each operator host and the executors' first: cordon fleet push", revision, options.OutputDirectory) +
 			describeWithheldRotations(directory), err
 	})
 	addRequiredFlag(command, &options.OutputDirectory, "output", "new `directory` for the updates")
@@ -48,7 +49,7 @@ func newRecoverCommand() *cobra.Command {
 		return fmt.Sprintf("Recovered revision %d. Next, send the partners a new manifest: cordon company manifest", revision), err
 	})
 	command.Flags().StringArrayVar(&sourcePaths, "from", nil,
-		"a current configuration `file`, or a lost machine's NODE"+nodeKeysSuffix+"; repeat it for f+1 orderers of one cluster and, during a resharing, for its last row of filters")
+		"a current configuration `file`, or a lost machine's NODE"+keybackup.Suffix+"; repeat it for f+1 orderers of one cluster and, during a resharing, for its last row of filters")
 	addSecretKeyFlag(command, &secretKeyPath)
 	command.MarkFlagsOneRequired("from")
 	return command

@@ -63,7 +63,7 @@ func (d *daemon) runHost(ctx context.Context, store kv.Store, adminHandlers map[
 		if err := d.installIncoming(store); err != nil {
 			return err
 		}
-		operatorHandlers := map[string]http.Handler{}
+		operatorHandlers := map[string]http.Handler{UpdaterPath: newUpdaterProxy(d.configPath)}
 		stopHeartbeat := func() {}
 		if isOrderer {
 			// This follows installIncoming, since a copy's assertion that it has never voted may be old too.

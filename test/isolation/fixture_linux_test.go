@@ -43,6 +43,12 @@ type rehearsal struct {
 
 func startRehearsal(t *testing.T) *rehearsal {
 	r := &rehearsal{Deployment: harness.Prepare(t, harness.NewWorkload(topology)), t: t}
+	r.buildNetwork()
+	return r
+}
+
+func (r *rehearsal) buildNetwork() {
+	t := r.t
 	err := r.StartIsolation(t.Context(), r.StartOptions)
 	if errors.Is(err, namespaces.ErrUnavailable) {
 		require.SkipUnlessCI(t, "%v", err)
@@ -51,7 +57,6 @@ func startRehearsal(t *testing.T) *rehearsal {
 	t.Cleanup(func() { require.NoError(t, r.StopIsolation()) })
 	r.plan, err = r.BuildPlan()
 	require.NoError(t, err)
-	return r
 }
 
 func (r *rehearsal) getName(node ledger.NodeID) string { return r.GetNode(node).Name }

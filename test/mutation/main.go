@@ -23,6 +23,7 @@ var dependentPackages = map[string][]string{
 	"internal/deploy/company":     {"test/compatibility"},
 	"internal/deploy/local":       {"test/compatibility"},
 	"internal/deploy/envelope":    {"internal/deploy/company"},
+	"internal/deploy/updater":     {"internal/deploy/company"},
 	"internal/deploy/nodestate":   {"internal/deploy/company"},
 	"internal/transport":          {"internal/deploy/company"},
 	"internal/deploy/provision":   {"internal/filter", "internal/deploy/company"},

@@ -8,6 +8,7 @@ func init() {
 		disable("Update has the company's signature", "internal/deploy/envelope/envelope.go", "!verifier.Verify(e.frameFields(), e.Signature)"),
 		disable("Update is for this node", "internal/deploy/envelope/envelope.go", "e.Node != node"),
 		disable("Envelope key: not from an earlier certificate", "internal/deploy/company/envelope_keys.go", "revision < known.Revision"),
+		disable("Updater: at most the signed size", "internal/deploy/updater/spool.go", "byteCount > s.remainingBytes"),
 		disable("Update keeps approvals", consistency, "!isKept"),
 		disable("Update keeps orderer keys", consistency, "!extendsOrdererKeys(held, updated)"),
 		disable("Update keeps collection keys", consistency, "!proto.Equal(updated.Share, held.GetShare())"),

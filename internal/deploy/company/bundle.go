@@ -219,5 +219,5 @@ func (d *Directory) writeBundle(parentDirectory string, member *provision.Member
 			return fmt.Errorf("initialize the store of %s: %w", machine.NodeName, err)
 		}
 	}
-	return writeSystemFiles(filepath.Join(path, "etc"), machine, plan.IsVirtual, member.GetApprovedFormat())
+	return writeSystemFiles(filepath.Join(path, "etc"), machine, plan.IsVirtual)
 }

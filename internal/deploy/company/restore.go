@@ -308,10 +308,9 @@ func (d *Directory) writeLostConfig(path string, content *envelope.Content, plan
 	if err := d.storeEnvelopeKey(latest, d.getCertificateGeneration(node)); err != nil || options.Inventory == nil {
 		return err
 	}
-	plan, planErr := d.buildPublishedPlan(options.Inventory)
-	member, err := d.join()
-	if err = errors.Join(planErr, err); err != nil {
+	plan, err := d.buildPublishedPlan(options.Inventory)
+	if err != nil {
 		return err
 	}
-	return writeSystemFiles(filepath.Join(path, "etc"), plan.FindMachine(node), plan.IsVirtual, member.GetApprovedFormat())
+	return writeSystemFiles(filepath.Join(path, "etc"), plan.FindMachine(node), plan.IsVirtual)
 }

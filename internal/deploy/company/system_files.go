@@ -1,69 +1,19 @@
 package company
 
 import (
+	"embed"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 
 	"pinegate.example/cordon/internal/deploy/wiring"
-	"pinegate.example/cordon/internal/ledger"
 )
 
-// serviceUnit has no address filter: the separation is the network's job, and a
-// filter would hide a miswiring from the startup checks.
-const serviceUnit = `[Unit]
-Description=Cordon node %s
-Wants=network-online.target
-After=network-online.target
-RequiresMountsFor=/var/lib/cordon
-StartLimitIntervalSec=0
-
-[Service]
-# Root owns config.json and its sticky directory, so the node can neither modify nor replace that file.
-# ReadOnlyPaths would not protect it, because its mount ends when an update replaces the file.
-ExecStartPre=+/bin/chown --no-dereference root:cordon /var/lib/cordon /var/lib/cordon/config.json
-ExecStartPre=+/bin/chmod 1770 /var/lib/cordon
-ExecStartPre=+/bin/chmod 0640 /var/lib/cordon/config.json
-# The prefix + gives this check the raw socket that the node is denied.
-ExecStartPre=+/usr/local/bin/cordon net verify --config /var/lib/cordon/config.json --checks link-layer%s
-ExecStart=/usr/local/bin/cordon node --config /var/lib/cordon/config.json
-ExecReload=/bin/kill -HUP $MAINPID
-Restart=always
-RestartSec=1
-User=cordon
-ReadWritePaths=/var/lib/cordon
-UMask=0077
-LimitNOFILE=1048576
-# A core dump or swapped page would hold keys and records.
-LimitCORE=0
-MemorySwapMax=0
-CapabilityBoundingSet=
-NoNewPrivileges=yes
-ProtectSystem=strict
-ProtectHome=yes
-PrivateTmp=yes
-PrivateDevices=yes
-ProtectClock=yes
-ProtectControlGroups=yes
-ProtectHostname=yes
-ProtectKernelLogs=yes
-ProtectKernelModules=yes
-ProtectKernelTunables=yes
-ProtectProc=invisible
-RestrictAddressFamilies=AF_INET AF_INET6 AF_UNIX AF_NETLINK AF_PACKET
-RestrictNamespaces=yes
-RestrictRealtime=yes
-RestrictSUIDSGID=yes
-LockPersonality=yes
-MemoryDenyWriteExecute=yes
-SystemCallArchitectures=native
-SystemCallFilter=@system-service
-SystemCallErrorNumber=EPERM
-
-[Install]
-WantedBy=multi-user.target
-`
+// systemFiles are those that every machine has. The Debian package installs them too.
+//
+//go:embed system
+var systemFiles embed.FS
 
 const kernelSettings = `net.ipv4.ip_forward = 0
 net.ipv6.conf.all.forwarding = 0
@@ -87,15 +37,14 @@ LLMNR=no
 
 // writeSystemFiles writes under path what belongs in the machine's /etc. A virtual
 // network's provider configures the interface.
-func writeSystemFiles(path string, machine *wiring.Machine, isVirtual bool, approvedFormat ledger.Format) error {
-	startFlag := ""
-	if approvedFormat >= ledger.Format3 {
-		startFlag = " --at-start" // Until then, the node may return to v0.2.0, which lacks this flag.
-	}
-	contentByName := map[string]string{
-		"systemd/system/cordon.service": fmt.Sprintf(serviceUnit, machine.NodeName, startFlag),
-		"sysusers.d/cordon.conf":        "u cordon - \"Cordon node\" /var/lib/cordon\n",
-		"sysctl.d/99-zz-cordon.conf":    kernelSettings,
+func writeSystemFiles(path string, machine *wiring.Machine, isVirtual bool) error {
+	contentByName := map[string]string{"sysctl.d/99-zz-cordon.conf": kernelSettings}
+	for _, name := range []string{"systemd/system/cordon.service", "systemd/system/cordon-updater.service", "sysusers.d/cordon.conf"} {
+		content, err := systemFiles.ReadFile("system/" + name)
+		if err != nil {
+			return err
+		}
+		contentByName[name] = string(content)
 	}
 	for _, attachment := range machine.Interfaces {
 		if !isVirtual {

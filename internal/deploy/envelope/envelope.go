@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"pinegate.example/cordon/internal/boundedfile"
 	"pinegate.example/cordon/internal/config"
@@ -171,4 +172,15 @@ func findCompany(directory *wire.Directory, id ledger.CompanyID) *wire.Company {
 		}
 	}
 	return nil
+}
+
+// Remove deletes the update in directory, but no other file there. FileName goes last, since a repetition needs it.
+func Remove(directory string) error {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), RecordsPrefix) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+		}
+	}
+	return errors.Join(err, os.Remove(filepath.Join(directory, FileName)), durable.SyncPath(directory))
 }

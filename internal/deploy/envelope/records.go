@@ -64,6 +64,19 @@ func (c *Content) DecryptRecords(source, destination string) error {
 	})
 }
 
+// MeasureRecords returns the total size of the files in a result of GetRecordsPath.
+func MeasureRecords(directory string) (byteCount uint64, _ error) {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err != nil {
+			return 0, err
+		}
+		byteCount += uint64(info.Size())
+	}
+	return byteCount, err
+}
+
 func convertFiles(source, destination string, convertFile func(input, output *os.File) error) error {
 	entries, err := os.ReadDir(source)
 	if err := errors.Join(err, os.MkdirAll(destination, 0o700)); err != nil {

@@ -6,6 +6,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 
@@ -15,6 +16,9 @@ import (
 	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/wire"
 )
+
+// Suffix ends the name of a key backup.
+const Suffix = ".keys"
 
 // Each file is one PEM block of these types, whose content ends with the SHA-256 of the rest.
 const (
@@ -37,18 +41,38 @@ func CreateRecoveryKey(secretPath, publicPath string) error {
 	return createFile(publicPath, encodeBlock(publicKeyType, publicKey))
 }
 
-// SaveNodeKeys creates outputPath with the encrypted configuration at configPath.
+// SaveNodeKeys creates outputPath with the result of EncryptNodeKeys.
 func SaveNodeKeys(configPath, publicKeyPath, outputPath string) error {
-	nodeConfig, configErr := config.ReadNodeConfig(configPath)
-	publicKey, keyErr := readBlock(publicKeyPath, publicKeyType)
-	if err := errors.Join(configErr, keyErr); err != nil {
-		return err
-	}
-	ciphertext, err := seal.EncryptMessage(rand.Reader, publicKey, []byte(nodeKeysType), wire.Encode(nodeConfig))
+	content, err := EncryptNodeKeys(configPath, publicKeyPath)
 	if err != nil {
 		return err
 	}
-	return createFile(outputPath, encodeBlock(nodeKeysType, ciphertext))
+	return createFile(outputPath, content)
+}
+
+// EncryptNodeKeys returns the content of a key backup: the configuration at configPath, encrypted to the recovery key.
+func EncryptNodeKeys(configPath, publicKeyPath string) ([]byte, error) {
+	nodeConfig, configErr := config.ReadNodeConfig(configPath)
+	publicKey, keyErr := readBlock(publicKeyPath, publicKeyType)
+	if err := errors.Join(configErr, keyErr); err != nil {
+		return nil, err
+	}
+	ciphertext, err := seal.EncryptMessage(rand.Reader, publicKey, []byte(nodeKeysType), wire.Encode(nodeConfig))
+	if err != nil {
+		return nil, err
+	}
+	return encodeBlock(nodeKeysType, ciphertext), nil
+}
+
+// ReplaceNodeKeys writes a result of EncryptNodeKeys to path. It replaces no file but a key backup.
+func ReplaceNodeKeys(path string, content []byte) error {
+	if _, err := decodeBlock("the node's answer", content, nodeKeysType); err != nil {
+		return err
+	}
+	if _, err := readBlock(path, nodeKeysType); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return durable.ReplaceFile(path, content, 0o600)
 }
 
 // LoadNodeKeys decrypts a file of SaveNodeKeys. Anyone with the public key can write one, so the caller must authenticate the result.
@@ -83,13 +107,18 @@ func readBlock(path, blockType string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return decodeBlock(path, text, blockType)
+}
+
+// decodeBlock names source in its errors.
+func decodeBlock(source string, text []byte, blockType string) ([]byte, error) {
 	block, _ := pem.Decode(text)
 	if block == nil || block.Type != blockType {
-		return nil, fmt.Errorf("%s has no PEM block of the type %s", path, blockType)
+		return nil, fmt.Errorf("%s has no PEM block of the type %s", source, blockType)
 	}
 	content := block.Bytes[:max(len(block.Bytes)-sha256.Size, 0)]
 	if checksum := sha256.Sum256(content); !slices.Equal(checksum[:], block.Bytes[len(content):]) {
-		return nil, fmt.Errorf("%s fails its checksum", path)
+		return nil, fmt.Errorf("%s fails its checksum", source)
 	}
 	return content, nil
 }

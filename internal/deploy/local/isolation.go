@@ -55,7 +55,7 @@ func (d *Deployment) BuildPlan() (*wiring.Plan, error) {
 // unless it is built. From then on StartNodes runs each node in its namespace,
 // outside development mode. Client profiles stay valid, because each orderer's
 // loopback address is forwarded to the consortium segment. Of options it uses
-// Executable, Attached and OnProgress.
+// Executable, Attached, OnProgress and OperatorHosts.
 func (d *Deployment) StartIsolation(ctx context.Context, options StartOptions) error {
 	network := getNetworkDirectory(d.Directory)
 	if isRunning, err := namespaces.IsSupervisorRunning(ctx, network.getSocketPath()); isRunning || err != nil {
@@ -91,6 +91,7 @@ func (d *Deployment) startSupervisor(ctx context.Context, network networkDirecto
 		return err
 	}
 	layout := buildLayout(plan)
+	layout.Machines = append(layout.Machines, options.OperatorHosts...)
 	if layout.Forwards, err = d.writeIsolatedConfigs(plan); err != nil {
 		return err
 	}

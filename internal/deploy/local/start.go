@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"runtime"
 	"time"
+
+	"pinegate.example/cordon/internal/deploy/namespaces"
 )
 
 // DefaultStartTimeout leaves a node with an empty disk time to copy a large state.
@@ -30,6 +32,8 @@ type StartOptions struct {
 	// Timeout of zero means DefaultStartTimeout.
 	Timeout    time.Duration
 	OnProgress ProgressFunc
+	// OperatorHosts are further machines that StartIsolation attaches to the plan's segments.
+	OperatorHosts []namespaces.Machine
 }
 
 // StartNodes starts those of nodes that are stopped, and waits until all of nodes

@@ -34,6 +34,19 @@ func WriteCurrent(ctx context.Context, configPath, outputPath string) error {
 	return nil
 }
 
+// EncodeCurrent returns the content that WriteCurrent would write.
+func EncodeCurrent(ctx context.Context, configPath string) ([]byte, error) {
+	nodeConfig, err := config.LoadNodeConfig(configPath)
+	if err != nil {
+		return nil, err
+	}
+	state, err := collectState(ctx, nodeConfig)
+	if err != nil {
+		return nil, err
+	}
+	return encodeState(state, nodeConfig.Tls)
+}
+
 func collectState(ctx context.Context, nodeConfig *wire.NodeConfig) (State, error) {
 	directory, err := ledger.NewDirectory(nodeConfig.Directory, crypto.NewSuite())
 	if err != nil {

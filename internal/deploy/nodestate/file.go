@@ -41,18 +41,35 @@ func frameState(state State) []byte {
 
 // Save signs state with identity and writes it to path, creating parent directories. It replaces no file but a state.
 func Save(path string, state State, identity *wire.TlsIdentity) error {
-	if !durable.IsAbsent(path) && !isStateFile(path) {
-		return errors.New("the path exists, and is not a node state")
-	}
-	signature, err := transport.SignAsNode(identity, frameState(state))
+	content, err := encodeState(state, identity)
 	if err != nil {
 		return err
 	}
+	return SaveEncoded(path, content, state.Node)
+}
+
+func encodeState(state State, identity *wire.TlsIdentity) ([]byte, error) {
+	signature, err := transport.SignAsNode(identity, frameState(state))
+	if err != nil {
+		return nil, err
+	}
 	content, err := json.MarshalIndent(signedState{formatVersion, state, identity.Certificate, signature}, "", "  ")
-	if err := errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700)); err != nil {
+	return append(content, '\n'), err
+}
+
+// SaveEncoded is Save for a result of EncodeCurrent, which must describe node. Only Load verifies the signature.
+func SaveEncoded(path string, content []byte, node ledger.NodeID) error {
+	var signed signedState
+	if json.Unmarshal(content, &signed) != nil || signed.State.Node != node {
+		return errors.New("the content is not a state of that node")
+	}
+	if !durable.IsAbsent(path) && !isStateFile(path) {
+		return errors.New("the path exists, and is not a node state")
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return durable.ReplaceFile(path, append(content, '\n'), 0o644)
+	return durable.ReplaceFile(path, content, 0o644)
 }
 
 func isStateFile(path string) bool {

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/daemon"
@@ -133,7 +132,7 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 	if before != nil && !isLoaded {
 		pending.saveFile(updateDirectory)
 	}
-	if err := removeUpdate(updateDirectory); err != nil {
+	if err := envelope.Remove(updateDirectory); err != nil {
 		return "", fmt.Errorf("the update is applied, but must still be deleted: %w", err)
 	}
 	switch {
@@ -178,15 +177,4 @@ func findGeneration(nodeConfig *wire.NodeConfig, node ledger.NodeID) uint32 {
 		}
 	}
 	return 0
-}
-
-// removeUpdate deletes the update's file last, since a repetition needs it.
-func removeUpdate(directory string) error {
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), envelope.RecordsPrefix) {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
-		}
-	}
-	return errors.Join(err, os.Remove(filepath.Join(directory, envelope.FileName)), durable.SyncPath(directory))
 }

@@ -103,10 +103,11 @@ func (w incomingWriter) checkStartsEmpty(collection *ledger.Collection, source s
 
 // copyGenesis decrypts the imported records at source, and verifies the copy.
 func (w incomingWriter) copyGenesis(collection *ledger.Collection, source, destination string) error {
-	if err := checkFreeSpace(source, w.dataDirectory); err != nil {
+	recordsBytes, err := envelope.MeasureRecords(source)
+	if err := cmp.Or(err, CheckFreeSpace(w.dataDirectory, recordsBytes)); err != nil {
 		return err
 	}
-	err := w.content.DecryptRecords(source, destination)
+	err = w.content.DecryptRecords(source, destination)
 	if err == nil {
 		_, err = keyring.OpenGenesis(w.merged, collection, destination)
 	}
@@ -117,23 +118,15 @@ func (w incomingWriter) copyGenesis(collection *ledger.Collection, source, desti
 	return nil
 }
 
-// checkFreeSpace requires room for the files in source, because a running node stops when its disk is full.
-func checkFreeSpace(source, dataDirectory string) error {
-	entries, err := os.ReadDir(source)
-	freeBytes, measureErr := files.NewDiskDirectory(dataDirectory).MeasureFreeBytes()
-	if err := errors.Join(err, measureErr); err != nil {
+// CheckFreeSpace requires room for recordsBytes of imported records in directory, because a running node stops when its disk is full.
+func CheckFreeSpace(directory string, recordsBytes uint64) error {
+	freeBytes, err := files.NewDiskDirectory(directory).MeasureFreeBytes()
+	if err != nil {
 		return err
 	}
-	requiredBytes := uint64(storeReserveBytes)
-	for _, entry := range entries {
-		info, err := entry.Info()
-		if err != nil {
-			return err
-		}
-		requiredBytes += uint64(info.Size())
-	}
+	requiredBytes := storeReserveBytes + recordsBytes
 	if freeBytes < requiredBytes {
-		return fmt.Errorf("its imported records need %d MiB of free space in %s, which has %d MiB", requiredBytes>>20, dataDirectory, freeBytes>>20)
+		return fmt.Errorf("its imported records need %d MiB of free space in %s, which has %d MiB", requiredBytes>>20, directory, freeBytes>>20)
 	}
 	return nil
 }

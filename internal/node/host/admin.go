@@ -61,7 +61,7 @@ func (h *host) startServers(config *wire.NodeConfig) (stop func(), err error) {
 	return stop, nil
 }
 
-// newOperatorMux has the requests that change nothing and show no memory contents.
+// newOperatorMux has the requests that show no memory contents, and change nothing without the company's signature.
 func (h *host) newOperatorMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	for pattern, handler := range h.operatorHandlers {
