@@ -7,7 +7,7 @@ import (
 
 	"pinegate.example/cordon/internal/filter/deadline"
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/orderer/admission"
+	"pinegate.example/cordon/internal/orderer/flowcontrol"
 	"pinegate.example/cordon/internal/sim/simnet"
 )
 
@@ -156,7 +156,7 @@ func (m *model) createBlock(collection int) {
 		now, earlier := m.GetElapsed(), m.blocks[collection]
 		block := &modelBlock{index: len(earlier), createdAt: now, commonNoise: m.drawExponential(1200 * time.Microsecond)}
 		block.Collection, block.TransactionCount, block.HasCrossSection = ledger.CollectionID(collection), 1, true
-		if backlog := earlier[m.answeredCounts[collection]:]; len(backlog) == 0 || now-backlog[0].createdAt < admission.MaxBacklogAge {
+		if backlog := earlier[m.answeredCounts[collection]:]; len(backlog) == 0 || now-backlog[0].createdAt < flowcontrol.TargetLatency {
 			block.TransactionCount += int(m.getRate(now) * interval.Seconds() / float64(m.collectionCount))
 		}
 		block.stall = m.drawStall()

@@ -32,19 +32,19 @@ func (l *collectionLog) chargeBudgets(header *ledger.Header, batches []*ledger.B
 	if header.GetRules().ChargesWork {
 		hasRelease := l.directory.IsCheckpoint(header) || admission.HasRepliesFrom(l.self.Cluster(), batches)
 		l.updateSlowdownRule()
-		l.budgetShare.Work.AddBlock(header.Height, header.ComputeShardWork(l.self.Cluster().Shard), hasRelease, l.committee.Voters)
+		l.budgetShare.Slowdown.AddBlock(header.Height, header.ComputeShardWork(l.self.Cluster().Shard), hasRelease, l.committee.Voters)
 	}
 }
 
 func (l *collectionLog) updateSlowdownRule() {
-	l.budgetShare.Work.HasByteSlowdowns = l.history.committed.GetRules().HasByteSlowdowns
+	l.budgetShare.Slowdown.HasByteSlowdowns = l.history.committed.GetRules().HasByteSlowdowns
 }
 
 // noteAnswered takes the height of a verified release.
 func (l *collectionLog) noteAnswered(height uint64) {
-	deliveredAt, wasOwed := l.budgetShare.Work.FindOldestUnanswered()
-	hasChanged := l.budgetShare.Work.NoteAnswered(height, l.committee.Voters)
-	if nextDeliveredAt, isOwed := l.budgetShare.Work.FindOldestUnanswered(); wasOwed && (!isOwed || nextDeliveredAt.After(deliveredAt)) {
+	deliveredAt, wasOwed := l.budgetShare.Slowdown.FindOldestUnanswered()
+	hasChanged := l.budgetShare.Slowdown.NoteAnswered(height, l.committee.Voters)
+	if nextDeliveredAt, isOwed := l.budgetShare.Slowdown.FindOldestUnanswered(); wasOwed && (!isOwed || nextDeliveredAt.After(deliveredAt)) {
 		l.releaseLag.noteRelease(deliveredAt, l.env.Now())
 	}
 	if hasChanged && l.voter != nil {
@@ -54,7 +54,7 @@ func (l *collectionLog) noteAnswered(height uint64) {
 
 func (l *collectionLog) handleBudgetRequest(from ledger.NodeID, request *wire.BudgetRequest) error {
 	l.updateSlowdownRule()
-	err := l.budgetShare.Work.HandleRequest(from, request)
+	err := l.budgetShare.Slowdown.HandleRequest(from, request)
 	if errors.Is(err, flowcontrol.ErrStepOfLaterFormat) {
 		return nil // The sender renews its request.
 	}
@@ -77,7 +77,7 @@ func (o releaseObserver) NoteBundle(height uint64, byteCount int, receivedAt tim
 
 // checkWork returns consensus.ErrDeferred while a backlogged cluster needs this voter to delay its vote.
 func (v *voter) checkWork(header *ledger.Header, receivedAt time.Time) error {
-	voteDelay := v.log.budgetShare.Work.NoteProposal(header.ComputeWork(), header.ComputeByteWork())
+	voteDelay := v.log.budgetShare.Slowdown.NoteProposal(header.ComputeWork(), header.ComputeByteWork())
 	if remaining := timing.GetRemaining(voteDelay, receivedAt, v.log.env.Now()); remaining > 0 {
 		v.pacingTimer.Reset(remaining)
 		return consensus.ErrDeferred

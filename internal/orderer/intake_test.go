@@ -7,6 +7,7 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer/admission"
 	"pinegate.example/cordon/internal/orderer/checkpoint"
+	"pinegate.example/cordon/internal/orderer/flowcontrol"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
@@ -15,9 +16,6 @@ import (
 const (
 	reasonNone       = wire.RejectionReason_REJECTION_REASON_UNSPECIFIED
 	reasonOverloaded = wire.RejectionReason_REJECTION_REASON_OVERLOADED
-	// The documented quotas.
-	outboxQuotaBytes        = 8 << 20
-	clientQuotaTransactions = 16384
 )
 
 func TestInvalidSubmissionIsRejectedAndNotOrdered(t *testing.T) {
@@ -63,56 +61,46 @@ func TestSubmissionWaitsForItsMinimum(t *testing.T) {
 	}
 }
 
-func TestClientQuotaRejectsOnlyThatClientUntilExecutorsPassItsBlocks(t *testing.T) {
+func TestHeldSubmissionIsRejectedUnlessExecutorsAnswer(t *testing.T) {
 	c := startCluster(t)
-	for range clientQuotaTransactions / ledger.MaxTransactionsPerSubmission {
-		c.checkAdmission(firstClient, setMaxTransactionCount, reasonNone)
+	c.startBacklog()
+	c.checkAdmission(firstClient, nil, reasonNone)
+	if c.RunFor(flowcontrol.MaxHoldTime - time.Millisecond); c.getLastRejection() != reasonNone {
+		t.Errorf("the held submission was rejected before %v", flowcontrol.MaxHoldTime)
 	}
-	c.checkAdmission(firstClient, nil, reasonOverloaded)
-	c.checkAdmission(secondClient, nil, reasonNone)
-	answered := c.lastSubmission
-	c.RunFor(time.Minute)
-	c.checkAdmission(firstClient, nil, reasonOverloaded)
-	c.sendRelease(0, c.buildRelease(answered))
+	if c.RunFor(flowcontrol.TargetLatency / 2); c.getLastRejection() != reasonOverloaded {
+		t.Errorf("the client received %v, expected a rejection", c.clientMessages)
+	}
+	c.checkOrdered(secondClient, 1, nil, true)
+	c.sendRelease(0, c.buildRelease(c.lastSubmission))
 	if c.RunFor(time.Minute); c.subject.intake.HasWaiters() {
 		t.Error("submissions that the executors have passed are still awaited")
 	}
-	c.checkAdmission(firstClient, nil, reasonNone)
-}
-
-func TestConnectionsOfOneClientShareItsQuota(t *testing.T) {
-	c := startCluster(t)
-	for number := range uint32(clientQuotaTransactions / ledger.MaxTransactionsPerSubmission) {
-		c.checkAdmission(firstClient.WithConnection(number), setMaxTransactionCount, reasonNone)
-	}
-	c.checkAdmission(firstClient.WithConnection(1000), nil, reasonOverloaded)
-	c.checkAdmission(secondClient, nil, reasonNone)
+	c.checkOrdered(firstClient, 1, nil, true)
 }
 
 func TestNewConnectionGetsNoNewShareUnderOverload(t *testing.T) {
 	c := startCluster(t)
 	c.startBacklog()
-	c.checkAdmission(firstClient.WithConnection(1), nil, reasonOverloaded)
-	c.checkAdmission(secondClient.WithConnection(1), nil, reasonNone)
+	c.checkOrdered(firstClient.WithConnection(1), 1, nil, false)
+	c.checkOrdered(secondClient.WithConnection(1), 1, nil, true)
 }
 
-func TestFillingOutboxRejectsHeavyClientAndThenEveryClient(t *testing.T) {
+func TestUnorderedAndHeldBytesAreBounded(t *testing.T) {
 	c := startCluster(t)
 	c.Isolate(c.FindHost(c.subject.self), simnet.PartitionSilent)
-	submitMebibyte := func(client ledger.NodeID) {
-		if reason := c.submit(client, privateName, c.encodeSubmission(privateName, 1<<20, nil)); reason != reasonNone {
-			t.Fatalf("rejection of %s with %s below the limit", client, reason)
+	countAccepted := func(getClient func(index int) ledger.NodeID) (count int) {
+		for ; c.submit(getClient(count), privateName, c.encodeSubmission(privateName, 1<<20, nil)) == reasonNone; count++ {
+			c.RunFor(10 * time.Millisecond)
 		}
-		c.RunFor(time.Millisecond)
+		return count
 	}
-	for range outboxQuotaBytes >> 20 {
-		submitMebibyte(firstClient)
+	heavyCount := countAccepted(func(index int) ledger.NodeID { return firstClient.WithConnection(uint32(index)) })
+	c.checkAdmission(secondClient, nil, reasonNone)
+	otherCount := countAccepted(func(index int) ledger.NodeID { return ledger.NewClientID(1, uint32(100+index)) })
+	if heavyCount < 16 || heavyCount > 24 || otherCount < 8 || heavyCount+otherCount > 40 {
+		t.Errorf("one client stored %d MiB and the others %d, expected 16 to 24, and at least 8 of at most 40", heavyCount, otherCount)
 	}
-	c.checkAdmission(firstClient, nil, reasonOverloaded)
-	for index := range uint32(outboxQuotaBytes >> 21) {
-		submitMebibyte(ledger.NewClientID(1, 100+index))
-	}
-	c.checkAdmission(secondClient, nil, reasonOverloaded)
 }
 
 func TestStalledWindowRejectsEveryClient(t *testing.T) {
@@ -128,55 +116,64 @@ func TestStalledWindowRejectsEveryClient(t *testing.T) {
 	c.checkAdmission(secondClient, nil, reasonOverloaded)
 }
 
-// startBacklog orders 5.5 full submissions of firstClient, to which no executor replies.
+// checkOrdered submits byteCount bytes, and checks whether they are ordered at once.
+func (c *testCluster) checkOrdered(client ledger.NodeID, byteCount int, edit func(*wire.Envelope), isExpected bool) {
+	c.t.Helper()
+	position := c.subject.history.delivered.GetLastPosition()
+	c.submit(client, privateName, c.encodeSubmission(privateName, byteCount, edit))
+	c.RunFor(100 * time.Millisecond)
+	if isOrdered := c.subject.history.delivered.GetLastPosition() > position; isOrdered != isExpected {
+		c.t.Fatalf("ordering of the submission is %t, expected %t", isOrdered, isExpected)
+	}
+}
+
+// backlogCount transactions exceed flowcontrol.InitialCredits.
+const backlogCount = 4 * ledger.MaxTransactionsPerSubmission
+
+// startBacklog fills the window with backlogCount transactions of firstClient, to which no executor replies.
 func (c *testCluster) startBacklog() {
-	for range 5 {
-		c.checkAdmission(firstClient, setMaxTransactionCount, reasonNone)
+	for range backlogCount / ledger.MaxTransactionsPerSubmission {
+		c.checkOrdered(firstClient, 1, setMaxTransactionCount, true)
 	}
-	c.RunFor(admission.MaxBacklogAge / 2)
-	c.checkAdmission(firstClient, func(e *wire.Envelope) { e.TransactionCount = ledger.MaxTransactionsPerSubmission / 2 }, reasonNone)
-	c.RunFor(admission.MaxBacklogAge)
-	c.checkAdmission(firstClient, nil, reasonOverloaded)
 }
 
-// countAdmitted submits from each of clientCount new clients in turn, until a whole round is rejected.
-func (c *testCluster) countAdmitted(clientCount uint32, byteCount int) (admittedCount int) {
-	for previousCount := -1; admittedCount > previousCount; {
-		previousCount = admittedCount
-		for number := range clientCount {
-			client := ledger.NewClientID(1, 100+number)
-			if c.submit(client, privateName, c.encodeSubmission(privateName, byteCount, nil)) == reasonNone {
-				admittedCount++
-			}
-		}
+// countOrdered has each of clientCount new clients offer roundCount submissions, and returns the transactions that are ordered.
+func (c *testCluster) countOrdered(clientCount, roundCount int, encodeSubmission func() []byte) int {
+	position := c.subject.history.delivered.GetLastPosition()
+	for index := range clientCount * roundCount {
+		c.submit(ledger.NewClientID(1, uint32(100+index%clientCount)), privateName, encodeSubmission())
 	}
-	return admittedCount
+	c.RunFor(time.Second)
+	return int(c.subject.history.delivered.GetLastPosition() - position)
 }
 
-func TestLightClientsAreAdmittedButCannotMultiplyTheBacklog(t *testing.T) {
-	const backlogCount, byteCount = 300, 4 << 10
-	for _, clientCount := range []uint32{1, 10, 1000} {
+func TestFullWindowAdmitsOneSubmissionOfEachLightClient(t *testing.T) {
+	for name, test := range map[string]struct {
+		byteCount, expectedCount int
+		edit                     func(*wire.Envelope)
+	}{
+		"small":             {1, 100, nil},
+		"large":             {4 << 10, 0, nil},
+		"large read":        {1, 0, setResultBytes(ledger.MaxValueBytes)},
+		"many transactions": {1, 0, setMaxTransactionCount},
+	} {
 		c := startCluster(t)
-		for range backlogCount {
-			c.submit(firstClient, privateName, c.encodeSubmission(privateName, byteCount, nil))
-		}
-		c.RunFor(2 * admission.MaxBacklogAge)
-		if count := c.countAdmitted(clientCount, byteCount); count < backlogCount/4 || count > backlogCount {
-			t.Errorf("%d clients added %d submissions to a backlog of %d", clientCount, count, backlogCount)
+		c.startBacklog()
+		if count := c.countOrdered(100, 3, func() []byte { return c.encodeSubmission(privateName, test.byteCount, test.edit) }); count != test.expectedCount {
+			t.Errorf("%s: %d transactions were ordered, expected %d", name, count, test.expectedCount)
 		}
 	}
 }
 
 func TestFloodAtAnotherOrdererLeavesThisOneItsShare(t *testing.T) {
-	const floodCount = 2000
 	c := startCluster(t)
-	other := c.orderers[(c.subject.self.Index()+1)%len(c.orderers)].findLog(privateName)
-	for range floodCount {
-		other.intake.HandleSubmission(firstClient, c.encodeSubmission(privateName, 100, nil))
-	}
-	c.RunFor(2 * admission.MaxBacklogAge)
-	if count := c.countAdmitted(1, 1); count != floodCount/8 {
-		t.Errorf("%d submissions were admitted, expected %d", count, floodCount/8)
+	subject := c.subject
+	c.subject = c.orderers[(subject.self.Index()+1)%len(c.orderers)].findLog(privateName)
+	c.startBacklog()
+	c.subject = subject
+	expectedCount := flowcontrol.InitialCredits / 8 / ledger.ComputeCredits(1, 0)
+	if count := c.countOrdered(1, 1000, func() []byte { return c.encodeSubmission(privateName, 1, nil) }); count < expectedCount*9/10 || count > expectedCount {
+		t.Errorf("%d submissions were ordered, expected about %d", count, expectedCount)
 	}
 }
 
@@ -184,31 +181,8 @@ func TestBacklogEndsOnlyWithRelease(t *testing.T) {
 	c := startCluster(t)
 	c.startBacklog()
 	c.RunFor(time.Minute)
-	c.checkAdmission(firstClient, nil, reasonOverloaded)
+	c.checkOrdered(firstClient, 1, nil, false)
 	c.sendRelease(0, c.buildRelease(c.encodeSubmission(privateName, 1, nil)))
-	c.checkAdmission(firstClient, nil, reasonNone)
-}
-
-func TestBlocksWithoutBundleDoNotLockOutLargeSubmissions(t *testing.T) {
-	c := startCluster(t)
-	c.startBacklog()
-	if count := c.countAdmitted(10, 1<<20); count != 1 {
-		t.Errorf("%d large submissions were admitted, expected one probe", count)
-	}
-}
-
-func TestLargeReadIsNotLight(t *testing.T) {
-	c := startCluster(t)
-	c.startBacklog()
-	admittedCount := 0
-	for number := range uint32(2000) {
-		read := c.encodeSubmission(privateName, 1, func(e *wire.Envelope) { e.ResultBytes = ledger.MaxValueBytes })
-		if c.submit(ledger.NewClientID(1, 100+number), privateName, read) == reasonNone {
-			admittedCount++
-		}
-	}
-	if admittedCount != 1 {
-		t.Errorf("%d large reads were admitted under overload, expected one probe", admittedCount)
-	}
-	c.checkAdmission(secondClient, nil, reasonNone)
+	c.RunFor(100 * time.Millisecond)
+	c.checkPosition(backlogCount + 1)
 }

@@ -171,19 +171,14 @@ func TestFaultyOrdererCannotOutrunExecutionWithSteps(t *testing.T) {
 }
 
 // Each of 100 keys offers a call at the step limit.
-func TestDeclaredStepsOfSeveralKeysShareOneQuota(t *testing.T) {
-	c, admittedCount := startCluster(t), 0
-	for index := range uint32(100) {
-		if c.submit(ledger.NewClientID(1, 100+index), privateName, c.encodeCalls(1, ledger.MaxDeclaredSteps)) == 0 {
-			admittedCount++
-		}
+func TestDeclaredStepsOfSeveralKeysShareOneWindow(t *testing.T) {
+	c := startCluster(t)
+	if count := c.countOrdered(100, 1, func() []byte { return c.encodeCalls(1, ledger.MaxDeclaredSteps) }); count != 1 {
+		t.Errorf("%d calls were ordered, expected 1", count)
 	}
-	if admittedCount != 2 {
-		t.Errorf("%d calls were admitted, expected 2", admittedCount)
-	}
-	if reason := c.submit(firstClient, privateName, c.encodeCalls(1, 16384)); reason != 0 {
-		t.Errorf("another client's call of 16,384 steps was rejected with %v", reason)
-	}
+	c.submit(firstClient, privateName, c.encodeCalls(1, 16384))
+	c.RunFor(100 * time.Millisecond)
+	c.checkPosition(2)
 }
 
 // Each submission is small, but copies large values. No header declares that work.

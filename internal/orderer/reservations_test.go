@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer/flowcontrol"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -13,44 +14,21 @@ func setResultBytes(byteCount uint32) func(*wire.Envelope) {
 }
 
 func TestReservedResultsAreLimitedAndSharedAmongClients(t *testing.T) {
+	const reservedBytes = 256 << 10
 	c := startCluster(t)
-	for range 16 {
-		c.checkAdmission(firstClient, setResultBytes(256<<10), reasonNone)
+	encodeRead := func() []byte { return c.encodeSubmission(privateName, 1, setResultBytes(reservedBytes)) }
+	count := c.countOrdered(1, 100, encodeRead)
+	if expected := flowcontrol.InitialCredits / reservedBytes; count < expected*3/4 || count > expected*3/2 {
+		t.Errorf("%d reads were ordered, expected about %d", count, expected)
 	}
-	c.checkAdmission(firstClient, setResultBytes(256<<10), reasonOverloaded)
-	c.checkAdmission(firstClient, setResultBytes(1<<10), reasonOverloaded)
-	// Other clients still get the largest reservation, until twice the quota is reserved.
-	c.checkAdmission(secondClient, setResultBytes(3<<20), reasonNone)
-	c.checkAdmission(secondClient, setResultBytes(256<<10), reasonOverloaded)
-	c.checkAdmission(ledger.NewClientID(1, 3), setResultBytes(ledger.MaxReservedBytes), reasonNone)
-	smallReader := ledger.NewClientID(1, 4)
-	c.checkAdmission(smallReader, setResultBytes(256<<10), reasonOverloaded)
-	for range 1000 {
-		c.checkAdmission(smallReader, setResultBytes(256), reasonNone)
+	// The largest reservation of another client precedes all held reads, and alone fills the window again.
+	c.checkOrdered(secondClient, 1, setResultBytes(ledger.MaxReservedBytes), false)
+	largest := ledger.ComputeSubmissionID(c.lastSubmission)
+	c.sendRelease(0, c.buildRelease(encodeRead()))
+	c.RunFor(flowcontrol.MaxHoldTime + flowcontrol.TargetLatency)
+	if added := int(c.subject.history.delivered.GetLastPosition()) - count; added > 2 || !c.subject.intake.IsAwaited(largest) {
+		t.Errorf("%d reads were ordered after the release, expected the largest and at most one other", added)
 	}
-	c.RunFor(time.Second)
-	c.sendRelease(0, c.buildRelease(c.lastSubmission))
-	c.RunFor(time.Minute)
-	for range 16 {
-		c.checkAdmission(firstClient, setResultBytes(256<<10), reasonNone)
-	}
-}
-
-func TestLargestReservationIsAdmittedOnceAfterTheQuota(t *testing.T) {
-	c := startCluster(t)
-	c.checkAdmission(firstClient, setResultBytes(4<<20), reasonNone)
-	c.checkAdmission(secondClient, setResultBytes(ledger.MaxReservedBytes), reasonNone)
-	c.checkAdmission(ledger.NewClientID(1, 3), setResultBytes(ledger.MaxReservedBytes), reasonOverloaded)
-}
-
-func TestUnansweredReservationsExcludeNoOtherClient(t *testing.T) {
-	c := startCluster(t)
-	c.checkAdmission(firstClient, setResultBytes(7<<19), reasonNone)
-	c.checkAdmission(firstClient, setResultBytes(ledger.MaxReservedBytes), reasonNone)
-	c.RunFor(time.Second)
-	c.checkAdmission(firstClient, setResultBytes(256<<10), reasonOverloaded)
-	c.checkAdmission(secondClient, setResultBytes(256<<10), reasonNone)
-	c.checkAdmission(ledger.NewClientID(1, 3), setResultBytes(256<<10), reasonOverloaded)
 }
 
 func TestReservationsOfManyClientsAreSplitIntoValidBatches(t *testing.T) {

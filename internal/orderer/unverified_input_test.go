@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -15,7 +16,7 @@ func TestUnsignedReleaseDoesNotEndOverloadControl(t *testing.T) {
 	forged := c.buildRelease([]byte("a submission that no client awaits"))
 	forged.Signature = nil
 	c.sendRelease(0, forged)
-	c.checkAdmission(firstClient, nil, reasonOverloaded)
+	c.checkOrdered(firstClient, 1, nil, false)
 	c.requireMisbehavior(ownCluster.Filter(0, 0), "threshold signature")
 }
 
@@ -29,8 +30,9 @@ func TestBatchIsOrderedOnceIfItsBlockLeavesTheCacheBeforeDelivery(t *testing.T) 
 	c.RunFor(20 * time.Millisecond)
 	other := c.orderers[(c.subject.self.Index()+1)%len(c.orderers)]
 	for range fillerCount {
-		body := &wire.Message_Submission{Submission: c.encodeSubmission(privateName, 1<<20, nil)}
-		other.HandleMessage(secondClient, &wire.Message{Collection: uint64(c.subject.collection.ID), Body: body})
+		// No executor answers, so admission would hold most of these.
+		filler := requireValue(ledger.ParseSubmission(c.subject.collection, c.encodeSubmission(privateName, 1<<20, nil)))
+		other.findLog(privateName).mempool.SubmitBatch([]*ledger.Submission{filler}, func(uint64) {})
 		c.RunFor(5 * time.Millisecond)
 	}
 	c.OnDeliver = nil

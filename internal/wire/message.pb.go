@@ -101,6 +101,8 @@ type Message struct {
 	Epoch uint32 `protobuf:"varint,26,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Set in the query and the response of a fetch.
 	Fetch *FetchHeader `protobuf:"bytes,90,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	// With an orderer's receipts: the credits that the connection should have unanswered in the collection. Since wire version 5.
+	CreditShare uint64 `protobuf:"varint,160,opt,name=credit_share,json=creditShare,proto3" json:"credit_share,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Submission
@@ -203,6 +205,13 @@ func (x *Message) GetFetch() *FetchHeader {
 		return x.Fetch
 	}
 	return nil
+}
+
+func (x *Message) GetCreditShare() uint64 {
+	if x != nil {
+		return x.CreditShare
+	}
+	return 0
 }
 
 func (x *Message) GetBody() isMessage_Body {
@@ -2520,13 +2529,14 @@ var File_cordon_v1_message_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\x92\x16\n" +
+	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\xb6\x16\n" +
 	"\aMessage\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
 	"collection\x12\x14\n" +
 	"\x05epoch\x18\x1a \x01(\rR\x05epoch\x12,\n" +
-	"\x05fetch\x18Z \x01(\v2\x16.cordon.v1.FetchHeaderR\x05fetch\x12 \n" +
+	"\x05fetch\x18Z \x01(\v2\x16.cordon.v1.FetchHeaderR\x05fetch\x12\"\n" +
+	"\fcredit_share\x18\xa0\x01 \x01(\x04R\vcreditShare\x12 \n" +
 	"\n" +
 	"submission\x18\x02 \x01(\fH\x00R\n" +
 	"submission\x121\n" +

@@ -58,6 +58,13 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.CreditShare != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreditShare))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Fetch != nil {
 		size, err := m.Fetch.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2437,6 +2444,9 @@ func (m *Message) SizeVT() (n int) {
 	if m.Fetch != nil {
 		l = m.Fetch.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CreditShare != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreditShare))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5484,6 +5494,25 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Message_PartnerCheck{PartnerCheck: v}
 			}
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreditShare", wireType)
+			}
+			m.CreditShare = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreditShare |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10521,6 +10550,25 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &Message_PartnerCheck{PartnerCheck: v}
 			}
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreditShare", wireType)
+			}
+			m.CreditShare = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreditShare |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

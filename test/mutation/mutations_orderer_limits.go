@@ -1,11 +1,14 @@
 package main
 
 func init() {
-	const admission, mempool = "internal/orderer/admission/", "internal/orderer/mempool/"
+	const flowControl, mempool = "internal/orderer/flowcontrol/", "internal/orderer/mempool/"
 	mutations = append(mutations, []mutation{
-		{"Admission: a client's share of reserved results", admission + "reservations.go",
-			"heldBytes < reservedBytesQuota/(2*len(r.bytesByClient))", "heldBytes >= 0"},
-		{"Admission: the limit of reserved results", admission + "reservations.go", " && r.totalBytes < 2*reservedBytesQuota", ""},
+		{"Credits: equal shares of the clients", flowControl + "queue.go", "max(q.servedRank, client.endRank)", "q.nextNumber"},
+		{"Credits: a client's share of the waiting bytes", flowControl + "queue.go", "client.waitingBytes < maxWaitingBytes/(2*len(q.accounts))", "true"},
+		{"Credits: the limit of the waiting bytes", flowControl + "queue.go", "q.waitingBytes < 2*maxWaitingBytes && ", ""},
+		disable("Credits: an origin's guaranteed share", flowControl+"credits.go", "admitted < size/(2*w.originCount)"),
+		disable("Credits: a rising latency shrinks the window", flowControl+"window.go", "late.latency > baseLatency+TargetLatency/4"),
+		{"Credits: a constant latency is probed", flowControl + "window.go", "probeGain*w.size", "w.size"},
 
 		{"Exemption: at most f orderers", mempool + "exemption.go", "< parameters.OrdererFaults", "<= parameters.OrdererFaults"},
 		{"Exemption: only an exempt voter postpones", mempool + "exemption.go", "p.isExempt(e.body) && ", ""},

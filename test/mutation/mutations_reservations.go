@@ -12,7 +12,6 @@ func init() {
 		{"Reservations: uncounted steps are not granted", "internal/executor/plan/shares.go", "areCounted && extraSteps > 0", "areCounted || extraSteps > 0"},
 		disable("Reservations: format 2 ignores declared steps", "internal/ledger/steps.go", "!rules.DeclaresSteps"),
 		{"Reservations: close a batch", "internal/orderer/admission/batcher.go", "b.reservedBytes == 0", "true"},
-		{"Reservations: exclude no client", "internal/orderer/admission/reservations.go", "heldBytes <= maxSmallResultBytes", "false"},
 		{"Reservations: evicted sessions are served", "internal/executor/sessions.go", "header != nil && ", "false && "},
 	}...)
 }

@@ -21,7 +21,7 @@ type deferredSubmission struct {
 }
 
 // findStallTimeout reports whether a dependency that submission reads has stalled. The timeout runs from the start
-// of the stall, so that the reads during a long one do not occupy their client's quota and window.
+// of the stall, so that the reads during a long one do not occupy their client's share.
 func (in *Intake) findStallTimeout(submission *ledger.Submission) (remaining time.Duration, isStalled bool) {
 	envelope, allowsStaleReads := &submission.Envelope, submission.AllowsStaleReads()
 	remaining, section := MinimumTimeout, in.Self.Cluster().Shard

@@ -6,6 +6,7 @@ import (
 
 	"pinegate.example/cordon/internal/fetch/fetchtest"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer/flowcontrol"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -37,19 +38,22 @@ func TestReadThatIsOrderedAfterItsStallIsAnswered(t *testing.T) {
 		parameters, self := ledger.Parameters{ShardCount: 1}, ledger.ClusterID{Company: 1}.Orderer(0)
 		env := fetchtest.AddNode(simnet.New(1, parameters), parameters, self).Env
 		log := &orderingLog{stalledLog: stalledLog{stalledAt: env.Now().Add(-MinimumTimeout)}}
-		in := NewIntake(env, Config{Self: self, Collection: &ledger.Collection{}}, log, 0)
+		in := NewIntake(env, Config{Self: self, Directory: &ledger.Directory{Parameters: parameters}, Collection: &ledger.Collection{}}, log, 0)
 		read := &ledger.Submission{Envelope: wire.Envelope{Minimums: []*wire.MinimumPosition{{Collection: 1}}}}
-		admitted := &waiter{client: self, id: ledger.SubmissionID{1}, usage: usage{1, 1}}
+		admitted := &waiter{Ticket: flowcontrol.Ticket{Connection: self}, id: ledger.SubmissionID{1}, usage: usage{1, 1}}
 		in.waiters.add(admitted)
+		idleShare := in.queue.ComputeShare(self)
+		admitted.Credits = 1
+		in.queue.TryAdmit(&admitted.Ticket)
 		in.submitIfVerified(&pendingBatch{
 			submissions: []*ledger.Submission{read}, waiters: []*waiter{admitted}, minimums: read.Envelope.Minimums, verdicts: []bool{true}, isClosed: true,
 		})
 		if in.recheckDeferred(); in.HasWaiters() {
-			t.Fatal("the stalled read still counts towards its client's quota")
+			t.Fatal("the stalled read still counts towards its client's share")
 		}
 		log.onDelivered(uint64(height))
-		if clients := in.RemoveWaiters(admitted.id, 1); len(clients) != expectedCount || in.waiters.totalUsage != (usage{}) {
-			t.Errorf("at height %d, the replies go to %v, expected %d clients, and the usage is %v", height, clients, expectedCount, in.waiters.totalUsage)
+		if clients := in.RemoveWaiters(admitted.id, 1); len(clients) != expectedCount || in.queue.ComputeShare(self) != idleShare {
+			t.Errorf("at height %d, the replies go to %v, expected %d clients, and the share is %d", height, clients, expectedCount, in.queue.ComputeShare(self))
 		}
 	}
 }
@@ -61,7 +65,7 @@ func TestAnnouncementsRecheckDeferredSubmissionsAtBoundedRate(t *testing.T) {
 		network := simnet.New(1, parameters)
 		env := fetchtest.AddNode(network, parameters, self).Env
 		log := &stalledLog{stalledAt: env.Now()}
-		in := NewIntake(env, Config{Self: self, Collection: &ledger.Collection{}}, log, 0)
+		in := NewIntake(env, Config{Self: self, Directory: &ledger.Directory{Parameters: parameters}, Collection: &ledger.Collection{}}, log, 0)
 		read := &ledger.Submission{Envelope: wire.Envelope{Minimums: []*wire.MinimumPosition{{Collection: 1}}}}
 		for range submissionCount {
 			in.addOrDefer(deferredSubmission{read, &waiter{isRemoved: true}, env.Now()})

@@ -1,8 +1,5 @@
-// Package admission decides how much work enters a collection's log, and how often.
+// Package admission takes clients' submissions at their origin.
 //
-// An Intake admits or rejects each submission, and groups the admitted ones into
-// batches. It judges the load by the age of the oldest block that the cluster's
-// executors have not answered, so it needs no estimate of what a transaction
-// costs. An admitted submission counts against its client's quota until it is
-// answered. A Pacer sets the minimum intervals between batches and between blocks.
+// An Intake checks each submission, passes it through a flowcontrol.AdmissionQueue, waits for its dependencies, and
+// groups it into a batch. It remembers which connections await the replies until those are sent.
 package admission

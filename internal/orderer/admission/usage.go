@@ -1,18 +1,10 @@
 package admission
 
-// usage is an amount of unanswered work, or a limit on it.
+// usage is the size of a submission or a batch, or a limit on it.
 type usage struct{ transactionCount, byteCount int }
 
 func (u usage) add(other usage) usage {
 	return usage{u.transactionCount + other.transactionCount, u.byteCount + other.byteCount}
-}
-
-func (u usage) subtract(other usage) usage {
-	return usage{u.transactionCount - other.transactionCount, u.byteCount - other.byteCount}
-}
-
-func (u usage) divide(divisor int) usage {
-	return usage{u.transactionCount / divisor, u.byteCount / divisor}
 }
 
 func (u usage) isWithin(limit usage) bool {

@@ -6,6 +6,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/orderer/flowcontrol"
 )
 
 // skippedTimeout is the least time for which a waiter outlives a release of a later block. A
@@ -14,12 +15,11 @@ const skippedTimeout = 10 * time.Second
 
 // waiter is a client connection that expects the replies to a submission.
 type waiter struct {
-	client ledger.NodeID
-	id     ledger.SubmissionID
-	usage  usage
+	flowcontrol.Ticket
+	id    ledger.SubmissionID
+	usage usage
 	// reservedBytes is what the submission reserves for its results.
 	reservedBytes int
-	steps         declaredSteps
 	// height is the block that holds the submission, or zero until that is delivered.
 	height      uint64
 	deliveredAt time.Time
@@ -32,12 +32,9 @@ type waiter struct {
 // waiters holds the unanswered submissions. No timeout removes one that executors may still
 // answer. One that they have passed without a reply, because it does not decrypt, is forgotten.
 type waiters struct {
-	env           node.Env
-	waitersByID   map[ledger.SubmissionID][]*waiter
-	usageByClient map[ledger.NodeID]usage
-	totalUsage    usage
-	reservations  reservations
-	stepPauses    stepPauses
+	env         node.Env
+	waitersByID map[ledger.SubmissionID][]*waiter
+	queue       *flowcontrol.AdmissionQueue
 
 	// delivered is in ascending height. Its first element is never a removed one.
 	delivered []*waiter
@@ -46,42 +43,25 @@ type waiters struct {
 	timer                       node.Timer
 }
 
-func newWaiters(env node.Env) *waiters {
-	w := &waiters{env: env, waitersByID: map[ledger.SubmissionID][]*waiter{}, usageByClient: map[ledger.NodeID]usage{}}
-	w.reservations.bytesByClient = map[ledger.NodeID]int{}
-	w.stepPauses.clients = map[ledger.NodeID]stepAccount{}
+func newWaiters(env node.Env, queue *flowcontrol.AdmissionQueue) *waiters {
+	w := &waiters{env: env, queue: queue, waitersByID: map[ledger.SubmissionID][]*waiter{}}
 	w.timer = env.NewTimer(w.removeSkipped)
 	return w
 }
 
 func (w *waiters) add(added *waiter) {
-	client := added.client.GetClient()
 	w.waitersByID[added.id] = append(w.waitersByID[added.id], added)
-	w.usageByClient[client] = w.usageByClient[client].add(added.usage)
-	w.totalUsage = w.totalUsage.add(added.usage)
-	w.reservations.addBytes(client, added.reservedBytes)
-	w.stepPauses.addSteps(client, added.steps)
 }
 
 func (w *waiters) remove(removed *waiter) {
 	removed.isRemoved = true
-	w.totalUsage = w.totalUsage.subtract(removed.usage)
+	w.queue.Remove(&removed.Ticket)
 	if others := w.waitersByID[removed.id]; len(others) == 1 {
 		delete(w.waitersByID, removed.id)
 	} else {
 		// Waiters usually leave in order, so the search ends at the first element.
 		others[slices.Index(others, removed)] = others[0]
 		w.waitersByID[removed.id] = others[1:]
-	}
-	client := removed.client.GetClient()
-	w.reservations.addBytes(client, -removed.reservedBytes)
-	if removed.steps.stepCount > 0 {
-		w.stepPauses.removeSteps(client, removed.steps, removed.deliveredAt, w.env.Now())
-	}
-	if remaining := w.usageByClient[client].subtract(removed.usage); remaining.transactionCount == 0 {
-		delete(w.usageByClient, client)
-	} else {
-		w.usageByClient[client] = remaining
 	}
 	for len(w.delivered) > 0 && w.delivered[0].isRemoved {
 		w.delivered[0] = nil
@@ -96,6 +76,7 @@ func (w *waiters) noteDelivered(delivered []*waiter, height uint64) {
 	now := w.env.Now()
 	for _, each := range delivered {
 		if !each.isRemoved {
+			w.queue.NoteOrdered(&each.Ticket)
 			each.height, each.deliveredAt = height, now
 			w.delivered = append(w.delivered, each)
 		}

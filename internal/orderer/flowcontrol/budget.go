@@ -44,7 +44,7 @@ type Budget struct {
 func NewBudget(env node.Env, parameters ledger.Parameters, self ledger.NodeID, handleLateness func(time.Duration)) *Budget {
 	b := &Budget{
 		env: env, parameters: parameters, self: self,
-		controller:   controller{firewallLatencies: timing.NewMedianWindow(firewallSampleCount)},
+		controller:   controller{queueingDelays: timing.NewMedianWindow(firewallSampleCount)},
 		measurements: requestTable{parameters: parameters},
 	}
 	b.probe = newProbe(env, func(lateness time.Duration) {
@@ -57,9 +57,9 @@ func NewBudget(env node.Env, parameters ledger.Parameters, self ledger.NodeID, h
 // StartSample measures the lateness of one timer, unless that is running. An idle orderer thus runs no timer.
 func (b *Budget) StartSample() { b.probe.startSample() }
 
-// AddFirewallLatency takes the time from a block's delivery to its bundle, scaled to that of an empty block.
-func (b *Budget) AddFirewallLatency(latency time.Duration) {
-	b.controller.firewallLatencies.AddSample(latency)
+// AddQueueingDelay takes the samples of Pacer.HandleQueueingDelay.
+func (b *Budget) AddQueueingDelay(delay time.Duration) {
+	b.controller.queueingDelays.AddSample(delay)
 }
 
 func (b *Budget) getOrAddCompany(id ledger.CompanyID) *company {

@@ -122,7 +122,7 @@ func TestFirstBlockOfInactiveCollectionDoesNotWait(t *testing.T) {
 func TestInvalidMessagesAreRefused(t *testing.T) {
 	b, _ := newTestBudget()
 	sender := partnerCluster.Orderer(0)
-	if b.NewShare(1).Work.HandleRequest(sender, &wire.BudgetRequest{Step: uint32(maxSlowdownStep) + 1}) == nil {
+	if b.NewShare(1).Slowdown.HandleRequest(sender, &wire.BudgetRequest{Step: uint32(maxSlowdownStep) + 1}) == nil {
 		t.Error("a request above maxSlowdownStep was accepted")
 	}
 	if b.HandleInterval(sender, &wire.BlockInterval{Step: uint32(maxIntervalStep) + 1}) == nil {
@@ -190,7 +190,7 @@ func TestSlowFirewallIsAnOverload(t *testing.T) {
 	b, _ := newTestBudget()
 	addShares(b, 250, partnerCluster.Company)
 	for range firewallSampleCount {
-		b.AddFirewallLatency(2 * maxFirewallLatency)
+		b.AddQueueingDelay(2 * maxQueueingDelay)
 	}
 	runProbe(b, b.shares, decreasePeriod/2, 0)
 	requireRequest(t, b, 250*time.Second/maxBlocksPerSecond)

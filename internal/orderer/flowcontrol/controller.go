@@ -39,8 +39,8 @@ const (
 	minBlocksPerSecond = 32
 	maxBlocksPerSecond = 1000
 
-	// The filters and executors are overloaded if their median time for a block, scaled to an empty one, exceeds maxFirewallLatency.
-	maxFirewallLatency  = 200 * time.Millisecond
+	// The filters and executors are overloaded if the median of the pacer's queueing delays exceeds maxQueueingDelay.
+	maxQueueingDelay    = 100 * time.Millisecond
 	firewallSampleCount = 63
 )
 
@@ -69,8 +69,8 @@ type controller struct {
 	// lateMajority is the number of late samples since periodStartedAt, less that of the others.
 	lateMajority    int
 	periodStartedAt time.Time
-	// firewallLatencies holds the samples since the last increase.
-	firewallLatencies *timing.MedianWindow
+	// queueingDelays holds the samples since the last increase.
+	queueingDelays *timing.MedianWindow
 }
 
 // addLateness takes a sample of the probe, and the number of shared collections that have recently had a batch or a block.
@@ -83,7 +83,7 @@ func (c *controller) addLateness(lateness time.Duration, activeCount int, now ti
 	case c.isOverloaded(activeCount):
 		c.step = max(c.step+1, selectStep(max(roundTime/maxBlocksPerSecond, latenessFactor*c.lowestLateness)))
 		c.lateDuration, c.lateMajority, c.periodStartedAt = 0, 0, now
-		c.firewallLatencies.Reset()
+		c.queueingDelays.Reset()
 	case c.step > 0 && lateness >= increasePeriod:
 		// The next sample would come after the other members' timeouts.
 		c.step = max(c.step, selectStep(singleSampleFactor*lateness))
@@ -117,5 +117,5 @@ func (c *controller) isOverloaded(activeCount int) bool {
 	if c.step == 0 {
 		minDuration = min(max(overloadCollectionTime/time.Duration(activeCount), increasePeriod), maxOverloadDuration)
 	}
-	return c.lateDuration >= minDuration || c.firewallLatencies.IsFull() && c.firewallLatencies.GetMedian() > maxFirewallLatency
+	return c.lateDuration >= minDuration || c.queueingDelays.IsFull() && c.queueingDelays.GetMedian() > maxQueueingDelay
 }

@@ -20,3 +20,9 @@ func (d *decayingValue) getValue(now time.Time) float64 {
 }
 
 func (d *decayingValue) setValue(value float64, now time.Time) { d.value, d.updatedAt = value, now }
+
+// addValue returns the sum.
+func (d *decayingValue) addValue(added float64, now time.Time) float64 {
+	d.setValue(d.getValue(now)+added, now)
+	return d.value
+}

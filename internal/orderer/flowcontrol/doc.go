@@ -1,17 +1,22 @@
-// Package flowcontrol lengthens the block interval of all shared collections of an overloaded cluster.
+// Package flowcontrol keeps a collection's log from outrunning the cluster that executes it.
 //
-// Each collection paces itself by its own load, so hundreds of collections with few transactions can overload a cluster
-// while each of them appears idle. An orderer raises one interval while it measures an overload, and lowers it afterwards
-// (controller). The orderers of a cluster exchange those measurements, and request the result from the companies with
-// which they have active collections (Budget). Leaders obey it, and voters add it to their timeouts (Share).
+// Orderers cannot see what a transaction costs, and executors report nothing. The only input from behind the firewall is
+// the time of each release. One rule reads it (window): unanswered work is limited to what the executors answer in
+// TargetLatency. Three parts act on the log:
 //
-// Requests of a second kind make voters delay expensive blocks while a cluster's executors lag (WorkThrottle).
+//   - An origin holds the submissions beyond its cluster's CreditWindow in an AdmissionQueue, which is fair among
+//     clients and computes each connection's share.
+//   - A faulty origin skips that queue, so voters delay their votes while a cluster's backlog exceeds several windows (Slowdown).
+//   - Most of a small block's cost is fixed, so a Pacer and a Schedule set the interval between blocks. A Budget lengthens it
+//     for all shared collections of an overloaded cluster, each of which has a Share of it.
 //
 // Invariants:
-//   - A cluster that has measured no overload sends nothing, so its messages are independent of other collections.
-//   - f faulty orderers per cluster can neither impose an interval by their requests nor prevent one.
+//   - A firewall latency up to timing.MaxUsualReleaseDelay is no load, and a constant latency never shrinks a window.
+//   - A window and a slowdown depend on the blocks and releases of one collection only. Shares go only to the company's own clients.
+//   - A cluster that has measured no overload sends other orderers nothing.
+//   - f faulty orderers per cluster can neither impose an interval or a slowdown by their requests nor prevent one.
 //   - An interval that an honest leader obeys has been sent to every voter by f+1 honest orderers of one cluster.
-//   - No interval exceeds MaxInterval, so no collection is starved.
+//   - No interval or vote delay exceeds MaxInterval, so no collection is starved.
 //
-// See journal/block-budget.md.
+// See docs/internals/flow-control.md.
 package flowcontrol

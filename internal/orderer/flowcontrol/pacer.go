@@ -31,12 +31,10 @@ const (
 	sharedLatencySampleCount = 32
 	// doublingCount transactions take an idle executor as long as an empty block takes the whole firewall.
 	doublingCount = 200
-	// ReplyBytesPerTransaction of query pages count as one transaction, so that a scan is not taken for queueing.
-	ReplyBytesPerTransaction = 512
-	// An empty block that takes longer than maxUnloadedLatency has waited for a core. The interval
-	// is at least queueingWeight times the excess. The limit covers the filters' deadlines on unloaded machines.
-	maxUnloadedLatency = 80 * time.Millisecond
-	queueingWeight     = 5
+	// replyBytesPerTransaction of query pages count as one transaction, so that a scan is not taken for queueing.
+	replyBytesPerTransaction = 512
+	// The interval is at least queueingWeight times the firewall's queueing delay, scaled to an empty block.
+	queueingWeight = 5
 
 	// If the median timer is later than maxUnloadedLateness, the process is short of cores. The interval is at least latenessWeight
 	// times the excess. A mean would also count the stalls that other tenants cause, which fewer blocks do not shorten.
@@ -53,7 +51,7 @@ const (
 // Most of a small block's cost is fixed, so fewer blocks free CPU time for transactions. The
 // interval grows with the utilization that the delivered blocks and transactions imply.
 // The firewall latency matters only on machines that are much slower than the cost model,
-// where it exceeds what a network within one site can explain.
+// where it exceeds what the filters' deliberate delay can explain.
 //
 // The zero value is the pacer of an idle cluster.
 type Pacer struct {
@@ -63,13 +61,13 @@ type Pacer struct {
 	countedCost  time.Duration
 	countedSince time.Time
 
-	// firewallLatency holds samples that are each scaled to an empty block.
-	firewallLatency slidingMedian
+	// queueingDelay holds the firewall latencies beyond timing.MaxUsualReleaseDelay, each scaled to an empty block.
+	queueingDelay slidingMedian
 
-	// lateness and HandleFirewallLatency are used only in the cluster's pacer.
+	// lateness and HandleQueueingDelay are used only in the cluster's pacer.
 	lateness slidingMedian
-	// HandleFirewallLatency, if set, receives each sample of firewallLatency.
-	HandleFirewallLatency func(time.Duration)
+	// HandleQueueingDelay, if set, receives each sample of queueingDelay.
+	HandleQueueingDelay func(time.Duration)
 	// cluster is the pacer of all collections, if this one belongs to a single shared collection.
 	cluster *Pacer
 }
@@ -105,18 +103,19 @@ func (p *Pacer) CountBlock(batchCount, transactionCount int, now time.Time) {
 	p.countedCost, p.countedSince = 0, now
 }
 
-// AddSample records the time from the delivery of a block with transactionCount transactions to its bundle.
-func (p *Pacer) AddSample(latency time.Duration, transactionCount int) {
+// AddSample records the time from the delivery of a block with transactionCount transactions to its bundle of replyBytes.
+func (p *Pacer) AddSample(latency time.Duration, transactionCount, replyBytes int) {
+	transactionCount = max(transactionCount, replyBytes/replyBytesPerTransaction)
 	windowSize := latencySampleCount
 	if p.cluster != nil {
-		p.cluster.AddSample(latency, transactionCount)
+		p.cluster.AddSample(latency, transactionCount, 0)
 		windowSize = sharedLatencySampleCount
 	}
-	scaled := min(latency, time.Minute) * doublingCount / time.Duration(doublingCount+transactionCount)
-	if p.HandleFirewallLatency != nil {
-		p.HandleFirewallLatency(scaled)
+	scaled := min(max(latency-timing.MaxUsualReleaseDelay, 0), time.Minute) * doublingCount / time.Duration(doublingCount+transactionCount)
+	if p.HandleQueueingDelay != nil {
+		p.HandleQueueingDelay(scaled)
 	}
-	p.firewallLatency.addSample(scaled, windowSize)
+	p.queueingDelay.addSample(scaled, windowSize)
 }
 
 // GetBlockInterval returns the interval that this cluster needs in a private or a shared collection.
@@ -127,7 +126,7 @@ func (p *Pacer) GetBlockInterval(isShared bool) time.Duration {
 		// Every voter computes about the same value. Queueing differs among them, so the block budget covers it.
 		return time.Duration(sharedIntervalFactor * float64(min(costInterval, saturatedInterval)))
 	}
-	interval := min(max(costInterval, queueingWeight*(p.firewallLatency.median-maxUnloadedLatency)), saturatedInterval)
+	interval := min(max(costInterval, queueingWeight*p.queueingDelay.median), saturatedInterval)
 	interval = max(interval, latenessWeight*(cmp.Or(p.cluster, p).lateness.median-maxUnloadedLateness))
 	return min(interval, maxBlockInterval)
 }

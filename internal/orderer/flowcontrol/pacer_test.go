@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/timing"
 )
 
 func getTestTime(milliseconds int) time.Time {
@@ -14,7 +15,7 @@ func getTestTime(milliseconds int) time.Time {
 
 func addSamples(p *Pacer, sampleCount int, latency time.Duration, transactionCount int) {
 	for range sampleCount {
-		p.AddSample(latency, transactionCount)
+		p.AddSample(latency, transactionCount, 0)
 	}
 }
 
@@ -70,11 +71,11 @@ func TestOnlyLastingQueueingLengthensTheInterval(t *testing.T) {
 		sampleCount, transactionCount int
 		latency, expected             time.Duration
 	}{
-		"network delay":     {latencySampleCount, 0, maxUnloadedLatency, minBlockInterval},
-		"release deadlines": {latencySampleCount, 0, 56 * time.Millisecond, minBlockInterval},
-		"large blocks":      {latencySampleCount, 3 * doublingCount, 4 * maxUnloadedLatency, minBlockInterval},
+		"network delay":     {latencySampleCount, 0, 80 * time.Millisecond, minBlockInterval},
+		"release deadlines": {latencySampleCount, 0, timing.MaxUsualReleaseDelay, minBlockInterval},
+		"large blocks":      {latencySampleCount, 99 * doublingCount, timing.MaxUsualReleaseDelay + 60*time.Millisecond, minBlockInterval},
 		"stall":             {latencySampleCount / 3, 0, time.Second, minBlockInterval},
-		"queueing":          {latencySampleCount, 0, maxUnloadedLatency + 4*time.Millisecond, 20 * time.Millisecond},
+		"queueing":          {latencySampleCount, 0, timing.MaxUsualReleaseDelay + 4*time.Millisecond, 20 * time.Millisecond},
 		"stopped executors": {latencySampleCount, 0, time.Hour, saturatedInterval},
 	} {
 		p := &Pacer{}

@@ -16,7 +16,7 @@ const (
 
 // Share is one collection's part of the budgets of its members' clusters.
 type Share struct {
-	Work WorkThrottle
+	Slowdown Slowdown
 
 	budget *Budget
 	// members is empty for a collection that no interval applies to.
@@ -28,8 +28,8 @@ type Share struct {
 
 // NewShare adds a collection to the budget. No interval applies to it before SetMembers.
 func (b *Budget) NewShare(collection ledger.CollectionID) *Share {
-	share := &Share{budget: b, Work: WorkThrottle{
-		budget: b, collection: collection, backlog: backlog{window: newWorkWindow()},
+	share := &Share{budget: b, Slowdown: Slowdown{
+		budget: b, collection: collection, window: newWindow(float64(minLateBacklogWork) / windowsPerBacklog),
 		requests:        requestTable{parameters: b.parameters},
 		peakWorkSeconds: decayingValue{halfLife: 2 * MaxInterval}, peakByteWorkSeconds: decayingValue{halfLife: 2 * MaxInterval},
 	}}
@@ -55,7 +55,7 @@ func (s *Share) NoteActivity() {
 	s.activeAt = b.env.Now()
 	requested := b.getRequestedStep(s.activeAt)
 	for _, member := range s.members {
-		member.collection, member.activeAt = s.Work.collection, s.activeAt
+		member.collection, member.activeAt = s.Slowdown.collection, s.activeAt
 		b.updateRequest(member, requested, s.activeAt)
 	}
 }
@@ -95,5 +95,5 @@ func (s *Share) GetTimeoutExtension() time.Duration {
 	if timing.GetRemaining(toleranceMargin, s.deliveredAt, s.budget.env.Now()) == 0 {
 		intervals *= 2
 	}
-	return intervals + s.Work.getTimeoutExtension() + min(eventsPerCommit*s.budget.probe.getPeakLateness(), maxDelayExtension)
+	return intervals + s.Slowdown.getTimeoutExtension() + min(eventsPerCommit*s.budget.probe.getPeakLateness(), maxDelayExtension)
 }

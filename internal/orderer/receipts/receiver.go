@@ -28,6 +28,8 @@ type Waiters interface {
 	MarkForwarded(id ledger.SubmissionID, replyCount int, copyNumber uint64) (clients []ledger.NodeID, isComplete bool)
 	// RemoveWaiters returns the connections that await the replies to a submission, except those marked with copyNumber.
 	RemoveWaiters(id ledger.SubmissionID, copyNumber uint64) []ledger.NodeID
+	// ComputeShare returns the credits that the connection client should have unanswered.
+	ComputeShare(client ledger.NodeID) uint64
 	// GetAnsweredHeight returns the last block that the executors are known to have passed.
 	GetAnsweredHeight() uint64
 	// GetFirstAwaitedHeight returns the lowest block whose replies a client may await.

@@ -48,6 +48,7 @@ func (r *Receiver) sendAnswers(source *release, isUnverified bool, takeClients f
 	tree := merkle.NewTree(leaves)
 	for _, client := range slices.Sorted(maps.Keys(answersByClient)) {
 		for _, message := range ledger.BuildReceiptMessages(r.collection, tree, answersByClient[client]) {
+			message.CreditShare = r.waiters.ComputeShare(client)
 			r.env.Send(message, client)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -21,6 +22,16 @@ const (
 	minBlockWork = 4 * time.Millisecond
 	// A batch may wait for the votes of the current block and of its own. The third delay covers the decay of peakWork.
 	delaysPerCommit = 3
+
+	// A backlog of windowsPerBacklog windows needs a slowdown. Honest origins stay below that, also while they probe.
+	windowsPerBacklog = 2.5
+	// A header omits keys and free steps, so a block can take 16 times its declared work. minBacklogWork is then about
+	// 6 s on a quarter of a core. Executors that have missed TargetLatency may also be pausing for a snapshot, and get less.
+	minBacklogWork, minLateBacklogWork = 100 * time.Millisecond, 40 * time.Millisecond
+	// drainFactor makes ordering slower than execution, so that the backlog shrinks.
+	drainFactor = 2
+	// Executors that have released nothing for stallTimeout are stopped or wait, and so use no core.
+	stallTimeout = 15 * time.Second
 )
 
 // ErrStepOfLaterFormat refuses a step that needs HasByteSlowdowns. Its sender may be honest, and have committed the change of format first.
@@ -34,15 +45,19 @@ func (s step) computeVoteDelay(work, byteWork time.Duration) time.Duration {
 	return min(max(max(work, minBlockWork)*minSlowdown<<(min(s, maxSlowdownStep)-1), byteWork*minSlowdown<<(s-1)), MaxInterval)
 }
 
-// WorkThrottle keeps the ordering of one collection from outrunning its execution.
+// Slowdown keeps the ordering of one collection from outrunning its execution.
 //
 // A faulty origin skips admission, and a faulty leader skips the pool, so only voters can limit the work. While a cluster
 // is backlogged, each of them delays its vote for a block in proportion to that block's work. A small block hardly waits.
 // A cluster whose executors have stopped withdraws its request, so that its outage does not slow the other members.
-type WorkThrottle struct {
+type Slowdown struct {
 	budget     *Budget
 	collection ledger.CollectionID
-	backlog    backlog
+	// window counts the declared nanoseconds of all work that this cluster executes, whichever origin has admitted it.
+	window window
+	lag    lagMonitor
+	// progressAt is the time of the last release, or from which one has been owed.
+	progressAt time.Time
 	requests   requestTable
 	toVoters   sentRequest
 	// voters are the recipients of toVoters.
@@ -55,33 +70,64 @@ type WorkThrottle struct {
 
 // AddBlock takes a delivered block's work for this cluster. hasRelease means that the cluster will release a bundle or
 // a checkpoint for it.
-func (w *WorkThrottle) AddBlock(height uint64, work time.Duration, hasRelease bool, voters []ledger.NodeID) {
-	w.backlog.addBlock(height, work, hasRelease, w.budget.env.Now())
+func (w *Slowdown) AddBlock(height uint64, work time.Duration, hasRelease bool, voters []ledger.NodeID) {
+	now := w.budget.env.Now()
+	if len(w.window.owed) == 0 {
+		w.progressAt = now
+	}
+	w.window.noteDelivered(height, float64(work), hasRelease, now)
 	w.updateRequest(voters)
 }
 
 // NoteAnswered takes the height of a verified release, and reports whether this orderer's request has changed.
-func (w *WorkThrottle) NoteAnswered(height uint64, voters []ledger.NodeID) (hasChanged bool) {
-	w.backlog.removeThrough(height, w.budget.env.Now())
+func (w *Slowdown) NoteAnswered(height uint64, voters []ledger.NodeID) (hasChanged bool) {
+	if now := w.budget.env.Now(); height > w.window.answeredHeight {
+		w.window.noteAnswered(height, now)
+		w.progressAt = now
+		var lag time.Duration
+		if deliveredAt, found := w.FindOldestUnanswered(); found {
+			lag = max(now.Sub(deliveredAt), 0)
+		}
+		w.lag.addSample(lag)
+	}
 	return w.updateRequest(voters)
 }
 
 // FindOldestUnanswered returns when this orderer delivered the oldest block for which its executors owe a release.
-func (w *WorkThrottle) FindOldestUnanswered() (deliveredAt time.Time, found bool) {
-	if len(w.backlog.markers) == 0 {
+func (w *Slowdown) FindOldestUnanswered() (deliveredAt time.Time, found bool) {
+	if len(w.window.owed) == 0 {
 		return time.Time{}, false
 	}
-	return w.backlog.markers[0].deliveredAt, true
+	return w.window.owed[0].deliveredAt, true
 }
 
-func (w *WorkThrottle) updateRequest(voters []ledger.NodeID) (isSent bool) {
+// selectWindowStep returns zero for a backlog that honest origins can cause. Otherwise it returns the lowest step that
+// limits ordering to the executors' recent rate, divided by drainFactor.
+func (w *Slowdown) selectWindowStep(now time.Time) step {
+	if len(w.window.owed) == 0 {
+		return 0
+	}
+	oldest, backlog, limit := w.window.owed[0], w.window.getWork(), windowsPerBacklog*w.window.getSize(now)
+	if timing.GetRemaining(TargetLatency, oldest.deliveredAt, now) > 0 {
+		// The executors have probably executed the blocks before the oldest one that is owed a release.
+		backlog, limit = w.window.deliveredWork-oldest.deliveredWork+oldest.work, max(limit, float64(minBacklogWork))
+	}
+	if backlog < limit {
+		return 0
+	}
+	selected, rate := step(1), min(w.window.recentWork.getValue(now), w.window.size)/float64(TargetLatency)
+	for selected < maxByteSlowdownStep && rate*float64(int(minSlowdown)<<(selected-1)) < drainFactor {
+		selected++
+	}
+	return selected
+}
+
+func (w *Slowdown) updateRequest(voters []ledger.NodeID) (isSent bool) {
 	b, now := w.budget, w.budget.env.Now()
 	var own step
-	if w.backlog.isCompeting(now) {
-		growthSteps := int(w.backlog.growth / escalationLag)
+	if timing.GetRemaining(stallTimeout, w.progressAt, now) > 0 {
 		// Other members see the step, so it uses no figure of another collection. Those that share the executors make the lag grow.
-		own = step(min(1+growthSteps, int(maxSlowdownStep)))
-		own = min(max(own, w.backlog.selectWindowStep(now)), w.getMaxStep())
+		own = min(max(w.lag.selectStep(), w.selectWindowStep(now)), w.getMaxStep())
 	}
 	if !w.toVoters.isOutdated(own, now) {
 		return false
@@ -92,20 +138,20 @@ func (w *WorkThrottle) updateRequest(voters []ledger.NodeID) (isSent bool) {
 	return true
 }
 
-func (w *WorkThrottle) getMaxStep() step {
+func (w *Slowdown) getMaxStep() step {
 	if w.HasByteSlowdowns {
 		return maxByteSlowdownStep
 	}
 	return maxSlowdownStep
 }
 
-func (w *WorkThrottle) sendRequest(recipients ...ledger.NodeID) {
+func (w *Slowdown) sendRequest(recipients ...ledger.NodeID) {
 	body := &wire.Message_BudgetRequest{BudgetRequest: &wire.BudgetRequest{Step: uint32(w.toVoters.step)}}
 	w.budget.sendMessage(&wire.Message{Collection: uint64(w.collection), Body: body}, recipients)
 }
 
 // HandleRequest takes the request of a member's orderer.
-func (w *WorkThrottle) HandleRequest(from ledger.NodeID, request *wire.BudgetRequest) error {
+func (w *Slowdown) HandleRequest(from ledger.NodeID, request *wire.BudgetRequest) error {
 	if step(request.GetStep()) > maxByteSlowdownStep {
 		return fmt.Errorf("budget request has step %d, which exceeds %d", request.GetStep(), maxByteSlowdownStep)
 	}
@@ -117,14 +163,14 @@ func (w *WorkThrottle) HandleRequest(from ledger.NodeID, request *wire.BudgetReq
 }
 
 // HandleLinkUp repeats a request that peer may have lost with its previous connection or with a restart.
-func (w *WorkThrottle) HandleLinkUp(peer ledger.NodeID) {
+func (w *Slowdown) HandleLinkUp(peer ledger.NodeID) {
 	if slices.Contains(w.voters, peer) && w.toVoters.isUnexpired(w.budget.env.Now()) {
 		w.sendRequest(peer)
 	}
 }
 
 // NoteProposal takes the work of a proposed block and of its bytes, and returns how long after its arrival this voter may vote for it.
-func (w *WorkThrottle) NoteProposal(work, byteWork time.Duration) (voteDelay time.Duration) {
+func (w *Slowdown) NoteProposal(work, byteWork time.Duration) (voteDelay time.Duration) {
 	now := w.budget.env.Now()
 	w.peakWorkSeconds.setValue(max(w.peakWorkSeconds.getValue(now), work.Seconds()), now)
 	w.peakByteWorkSeconds.setValue(max(w.peakByteWorkSeconds.getValue(now), byteWork.Seconds()), now)
@@ -132,7 +178,7 @@ func (w *WorkThrottle) NoteProposal(work, byteWork time.Duration) (voteDelay tim
 }
 
 // getTimeoutExtension returns the delay of a commit that the other voters' vote delays explain.
-func (w *WorkThrottle) getTimeoutExtension() time.Duration {
+func (w *Slowdown) getTimeoutExtension() time.Duration {
 	now := w.budget.env.Now()
 	tolerated := w.requests.getToleratedStep(now)
 	if tolerated == 0 {

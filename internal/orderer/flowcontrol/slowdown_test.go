@@ -13,7 +13,7 @@ import (
 
 func TestBacklogCountsOnlyWorkFromAMissingRelease(t *testing.T) {
 	b, env := newTestBudget()
-	w := &b.NewShare(1).Work
+	w := &b.NewShare(1).Slowdown
 	requireStep := func(expected step) {
 		t.Helper()
 		if w.toVoters.step != expected {
@@ -23,34 +23,35 @@ func TestBacklogCountsOnlyWorkFromAMissingRelease(t *testing.T) {
 	w.NoteAnswered(1, nil)
 	w.AddBlock(1, time.Minute, true, nil)
 	w.AddBlock(2, time.Minute, false, nil)
-	env.advanceClock(time.Minute) // The answered work no longer widens the window.
-	w.AddBlock(3, minWindowWork/2, true, nil)
+	env.advanceClock(5 * time.Minute) // The answered work no longer widens the window.
+	w.AddBlock(3, minBacklogWork/2, true, nil)
 	requireStep(0)
-	w.AddBlock(4, minWindowWork/2, true, nil)
+	w.AddBlock(4, minBacklogWork/2, true, nil)
 	requireStep(maxSlowdownStep)
 	env.advanceClock(stallTimeout - time.Second)
 	w.AddBlock(5, 0, false, nil)
 	requireStep(maxSlowdownStep)
 	env.advanceClock(time.Second)
-	w.AddBlock(6, maxWindowWork, false, nil)
+	w.AddBlock(6, 3*time.Second, false, nil)
 	requireStep(0)
 	w.NoteAnswered(2, nil)
 	requireStep(maxSlowdownStep)
 	w.NoteAnswered(3, nil)
-	requireStep(1)
+	requireStep(maxSlowdownStep - 1)
 	w.NoteAnswered(4, nil)
 	requireStep(0)
 }
 
 // A member of one collection must not learn how many others are backlogged.
 func TestSlowdownDependsOnlyOnItsOwnBacklog(t *testing.T) {
-	b, _ := newTestBudget()
+	b, env := newTestBudget()
 	for index := range 5 {
-		w := &b.NewShare(ledger.CollectionID(1 + index)).Work
+		w := &b.NewShare(ledger.CollectionID(1 + index)).Slowdown
 		w.AddBlock(1, time.Second, true, nil)
+		env.advanceClock(TargetLatency)
 		w.NoteAnswered(1, nil)
 		w.AddBlock(2, 0, true, nil)
-		if w.AddBlock(3, maxWindowWork, true, nil); w.toVoters.step != 1 {
+		if w.AddBlock(3, 3*time.Second, true, nil); w.toVoters.step != 1 {
 			t.Errorf("the step with %d backlogged collections is %d, expected 1", index+1, w.toVoters.step)
 		}
 	}
@@ -60,14 +61,14 @@ func TestSlowdownDependsOnlyOnItsOwnBacklog(t *testing.T) {
 func TestBackloggedCollectionsShareTheExecutors(t *testing.T) {
 	const collectionCount, executionTime, minBlockInterval, maxLag = 8, 10 * time.Millisecond, 40 * time.Millisecond, 15 * time.Second
 	type collection struct {
-		*WorkThrottle
+		*Slowdown
 		deliveredAt   []time.Time
 		answeredCount int
 	}
 	b, env := newTestBudget()
 	var collections []*collection
 	for index := range collectionCount {
-		collections = append(collections, &collection{WorkThrottle: &b.NewShare(ledger.CollectionID(1 + index)).Work, deliveredAt: []time.Time{env.now}, answeredCount: 1})
+		collections = append(collections, &collection{Slowdown: &b.NewShare(ledger.CollectionID(1 + index)).Slowdown, deliveredAt: []time.Time{env.now}, answeredCount: 1})
 	}
 	var highestLag time.Duration
 	for turn := range int(2 * time.Minute / executionTime) {
@@ -95,25 +96,25 @@ func TestVotersTolerateEveryVoteDelay(t *testing.T) {
 	b, _ := newTestBudget()
 	share := b.NewShare(1)
 	for index, expected := range [][2]time.Duration{{0, 0}, {0, 12 * work}, {4 * work, 12 * work}} {
-		require.NoError(t, share.Work.HandleRequest(partnerCluster.Orderer(index), &wire.BudgetRequest{Step: 1}))
-		if actual := [2]time.Duration{share.Work.NoteProposal(work, 0), share.GetTimeoutExtension()}; actual != expected {
+		require.NoError(t, share.Slowdown.HandleRequest(partnerCluster.Orderer(index), &wire.BudgetRequest{Step: 1}))
+		if actual := [2]time.Duration{share.Slowdown.NoteProposal(work, 0), share.GetTimeoutExtension()}; actual != expected {
 			t.Errorf("with %d requests, the vote delay and the extension are %v, expected %v", index+1, actual, expected)
 		}
 	}
 	requireIntervals(t, share, 0, 0)
 }
 
-// The blocks declare almost no work. One is delivered every escalationLag, and takes twice that.
+// The blocks declare almost no work. One is delivered every lagIncrement, and takes twice that.
 func TestSlowdownGrowsOnlyWhileExecutorsRelease(t *testing.T) {
 	b, env := newTestBudget()
-	w := &b.NewShare(1).Work
+	w := &b.NewShare(1).Slowdown
 	var steps []step
 	for height := uint64(1); len(steps) < int(maxSlowdownStep) && height < 100; height++ {
 		stepBeforeDelivery := w.toVoters.step
 		if w.AddBlock(height, time.Microsecond, true, nil); w.toVoters.step != stepBeforeDelivery {
 			t.Fatalf("block %d changes the step from %d to %d without a release", height, stepBeforeDelivery, w.toVoters.step)
 		}
-		env.advanceClock(escalationLag)
+		env.advanceClock(lagIncrement)
 		if w.NoteAnswered(height/2, nil) && w.toVoters.step != stepBeforeDelivery {
 			steps = append(steps, w.toVoters.step)
 		}
@@ -125,7 +126,7 @@ func TestSlowdownGrowsOnlyWhileExecutorsRelease(t *testing.T) {
 
 func TestOutageIsNotSustainedLag(t *testing.T) {
 	b, env := newTestBudget()
-	w := &b.NewShare(1).Work
+	w := &b.NewShare(1).Slowdown
 	for height := range uint64(30) {
 		w.AddBlock(height+1, time.Millisecond, true, nil)
 		env.advanceClock(time.Second)
@@ -141,10 +142,10 @@ func TestOutageIsNotSustainedLag(t *testing.T) {
 func TestMeasuredSlowdownExceeds32OnlyWithByteSlowdowns(t *testing.T) {
 	for hasByteSlowdowns, expected := range map[bool]step{false: maxSlowdownStep, true: maxByteSlowdownStep} {
 		b, _ := newTestBudget()
-		w := &b.NewShare(1).Work
+		w := &b.NewShare(1).Slowdown
 		w.HasByteSlowdowns = hasByteSlowdowns
 		w.AddBlock(1, time.Millisecond, true, nil)
-		if w.AddBlock(2, minWindowWork, true, nil); w.toVoters.step != expected {
+		if w.AddBlock(2, minBacklogWork, true, nil); w.toVoters.step != expected {
 			t.Errorf("with HasByteSlowdowns %t, the step is %d, expected %d", hasByteSlowdowns, w.toVoters.step, expected)
 		}
 		if w.NoteAnswered(2, nil); w.toVoters.step != 0 {
@@ -157,7 +158,7 @@ func TestVoterObeysSlowdownAbove32OnlyWithByteSlowdowns(t *testing.T) {
 	const work = 4 * time.Millisecond
 	for hasByteSlowdowns, expectedDelay := range map[bool]time.Duration{false: 32 * work, true: 512 * work} {
 		b, _ := newTestBudget()
-		w := &b.NewShare(1).Work
+		w := &b.NewShare(1).Slowdown
 		w.HasByteSlowdowns = hasByteSlowdowns
 		for requested := maxSlowdownStep; requested <= maxByteSlowdownStep+1; requested++ {
 			isValid := requested == maxSlowdownStep || hasByteSlowdowns && requested <= maxByteSlowdownStep
@@ -176,7 +177,7 @@ func TestVoterObeysSlowdownAbove32OnlyWithByteSlowdowns(t *testing.T) {
 func TestOnlyStepThatNoFormatAllowsShowsMisbehavior(t *testing.T) {
 	b, _ := newTestBudget()
 	for requested := maxSlowdownStep + 1; requested <= maxByteSlowdownStep+1; requested++ {
-		err := b.NewShare(1).Work.HandleRequest(partnerCluster.Orderer(0), &wire.BudgetRequest{Step: uint32(requested)})
+		err := b.NewShare(1).Slowdown.HandleRequest(partnerCluster.Orderer(0), &wire.BudgetRequest{Step: uint32(requested)})
 		if errors.Is(err, ErrStepOfLaterFormat) != (requested <= maxByteSlowdownStep) {
 			t.Errorf("a request of step %d has the error %v", requested, err)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer/flowcontrol"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -43,21 +44,21 @@ func measureCallFlood(t *testing.T, transactionCount int, callCost time.Duration
 	return callCount, median, tail
 }
 
-func TestEndlessCallsQueueAboutOneCallAtExecutors(t *testing.T) {
+func TestEndlessCallsUseTheExecutorsAndStayWithinTheWindow(t *testing.T) {
 	const callCost = ledger.MaxDeclaredSteps * slowestStepCost
-	if callCount, median, tail := measureCallFlood(t, 1, callCost); callCount < 100 || median > callCost || tail > 2*callCost {
-		t.Errorf("expected half of the capacity of 200 calls, a median lag of at most %v, and twice that at the 90th percentile", callCost)
+	if callCount, _, tail := measureCallFlood(t, 1, callCost); callCount < 150 || tail > flowcontrol.TargetLatency {
+		t.Errorf("expected three quarters of the capacity of 200 calls, and a lag of at most %v at the 90th percentile", flowcontrol.TargetLatency)
 	}
 }
 
-// The model releases no checkpoint, so the log ends after about 456 calls. Pauses would allow about 150.
-func TestUnusedDeclaredStepsDoNotPauseClient(t *testing.T) {
+// The model releases no checkpoint, so the log ends after about 456 calls.
+func TestUnusedDeclaredStepsDoNotDelayClient(t *testing.T) {
 	if callCount, _, _ := measureCallFlood(t, 1, time.Millisecond); callCount < 450 {
 		t.Error("expected at least 450 calls")
 	}
 }
 
-func TestManyOrdinaryCallsDoNotPauseClient(t *testing.T) {
+func TestManyOrdinaryCallsDoNotDelayClient(t *testing.T) {
 	if _, median, _ := measureCallFlood(t, 250, 100*time.Millisecond); median < 200*time.Millisecond {
 		t.Error("expected submissions of several orderers to be queued at the executors")
 	}

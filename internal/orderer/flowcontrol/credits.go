@@ -1,0 +1,71 @@
+package flowcontrol
+
+import (
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+)
+
+const (
+	// InitialCredits is the smallest window: one block of bytes, or about 800 small transactions.
+	InitialCredits = ledger.MaxBlockBytes
+	// maxUnorderedBytes bounds an origin's admitted submissions that are in no block yet, whatever the window.
+	maxUnorderedBytes = 2 * ledger.MaxBlockBytes
+)
+
+// CreditWindow bounds the unanswered work that a cluster's origins have admitted to one collection.
+//
+// Every orderer of the cluster sees the same blocks and releases, so each of them knows the whole window, and can take
+// over another's clients at once. It counts no work of another company or collection.
+type CreditWindow struct {
+	window
+	originCount float64
+	// unordered holds this origin's admitted tickets without reads, oldest first. The first one is still unordered.
+	unordered                        []*Ticket
+	unorderedCredits, unorderedBytes int
+	// admittedCredits covers this origin's admitted tickets until they are answered.
+	admittedCredits int
+}
+
+// hasRoom reports whether this origin may admit a submission of any size without exceeding fraction of the window.
+//
+// The origins cannot see each other's unordered work, so each assumes that the others have as much. Slow ordering is no
+// load on the executors: while a submission waits for it, the origin may go on admitting at twice the window's rate.
+func (w *CreditWindow) hasRoom(fraction float64, isCongested bool, now time.Time) bool {
+	size, admitted := w.getSize(now), float64(w.admittedCredits)
+	switch {
+	case w.unorderedBytes >= maxUnorderedBytes:
+		return false
+	case isCongested:
+		return admitted < InitialCredits/w.originCount
+	case admitted < size/(2*w.originCount):
+		return true // A flood through another origin cannot starve this one.
+	}
+	var excess float64
+	if len(w.unordered) > 0 {
+		orderingTime := min(now.Sub(w.unordered[0].queuedAt).Abs(), TargetLatency)
+		excess = max(float64(w.unorderedCredits)-2*size*orderingTime.Seconds()/TargetLatency.Seconds(), 0)
+	}
+	return w.getWork()+w.originCount*excess < fraction*size
+}
+
+func (w *CreditWindow) addUnordered(ticket *Ticket) {
+	w.unordered = append(w.unordered, ticket)
+	w.unorderedCredits += ticket.Credits
+	w.unorderedBytes += ticket.ByteCount
+}
+
+// removeUnordered runs after ticket has left stateUnordered.
+func (w *CreditWindow) removeUnordered(ticket *Ticket) {
+	w.unorderedCredits -= ticket.Credits
+	w.unorderedBytes -= ticket.ByteCount
+	for len(w.unordered) > 0 {
+		if w.unordered[0].state == stateUnordered {
+			if len(w.unordered) == 1 || w.unordered[1].state == stateUnordered {
+				return
+			}
+			w.unordered[1] = w.unordered[0] // A batch that is never ordered must not retain all later tickets.
+		}
+		w.unordered[0], w.unordered = nil, w.unordered[1:]
+	}
+}
