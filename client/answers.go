@@ -19,16 +19,18 @@ type answeredRequest struct {
 	replies []submission.Receipt
 }
 
-// handleAnswers takes the answers of one message. A request accepts an answer from any orderer, and one at a time from each.
+// handleAnswers takes the answers and the share of one message. A request accepts an answer from any orderer, and one at a time from each.
 // The signature comes first, so that only replies which honest executors produced are decoded.
-func (t *route) handleAnswers(from *link, answers []submission.Answer) {
-	answered, replyCount := make([]answeredRequest, 0, len(answers)), 0
+func (t *route) handleAnswers(from *link, answers []submission.Answer, share uint64) {
+	answered, replyCount, credits := make([]answeredRequest, 0, len(answers)), 0, 0
 	t.mutex.Lock()
 	for _, answer := range answers {
 		if r := t.findAnswerableRequest(answer.SubmissionId); r != nil && r.claimAnswer(from, answer) {
 			answered, replyCount = append(answered, answeredRequest{request: r, answer: answer}), replyCount+len(r.calls)
+			credits += r.credits
 		}
 	}
+	t.noteShare(from, share, credits)
 	t.mutex.Unlock()
 	if len(answered) == 0 {
 		return

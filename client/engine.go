@@ -29,7 +29,7 @@ const healthyScanInterval = 4 * scanInterval
 
 // engine is the state that the identities of one Open share. A transaction moves
 // from a call into a request, which waits in its route's sendQueue until the
-// congestionWindow admits it, and is then signed and sent over a link.
+// creditWindow admits it, and is then signed and sent over a link.
 type engine struct {
 	profile    *wire.ClientProfile
 	directory  *ledger.Directory
@@ -172,14 +172,13 @@ func (e *engine) addCollections(keyLease time.Duration) {
 		for _, c := range e.clusters {
 			target.keyChecks = append(target.keyChecks, keyCheck{reports: make([]keyReport, len(c.links))})
 			target.routes = append(target.routes, &route{
-				target:   target,
-				cluster:  c,
-				workers:  e.workers,
-				requests: make(map[ledger.SubmissionID]*request),
-				queue:    sendQueue{packer: packer{senders: make(map[batchKey]*sender)}},
-				window:   congestionWindow{limit: ordererQuota, maxLimit: float64(ordererQuota * (len(c.links) - c.faultBound))},
-				// The reads leave the quota of at least one orderer to the other transactions.
-				readWindow: congestionWindow{limit: ordererQuota, maxLimit: float64(ordererQuota * max(len(c.links)-c.faultBound-1, 1))},
+				target:     target,
+				cluster:    c,
+				workers:    e.workers,
+				requests:   make(map[ledger.SubmissionID]*request),
+				queue:      sendQueue{packer: packer{senders: make(map[batchKey]*sender)}},
+				window:     newCreditWindow(len(c.links)),
+				readWindow: newCreditWindow(len(c.links)),
 				selector: ordererSelector{
 					links:          c.links,
 					pings:          &c.pings,

@@ -180,7 +180,7 @@ func (l *link) serveConnection(ctx context.Context, current connection) error {
 		}
 		switch body := message.Body.(type) {
 		case *wire.Message_Receipts, *wire.Message_BundleReceipts:
-			target.routes[l.cluster.id.Shard].handleAnswers(l, submission.ListAnswers(message))
+			target.routes[l.cluster.id.Shard].handleAnswers(l, submission.ListAnswers(message), message.CreditShare)
 		case *wire.Message_KeyCheck:
 			target.routes[l.cluster.id.Shard].handleKeyReport(l, body.KeyCheck)
 		case *wire.Message_ChangeNotice:

@@ -139,8 +139,7 @@ func (t *route) addRetry(r *request) {
 
 // canSend holds only while an orderer is connected, so that calls stay "not sent" until then.
 func (t *route) canSend(now time.Time) bool {
-	return len(t.queue.waiting) > 0 && t.getWindow(t.queue.waiting[0]).isOpen(now) && t.selector.selectLink(now, 0) != nil &&
-		!t.isAwaitingKey(t.queue.waiting[0], now)
+	return len(t.queue.waiting) > 0 && t.isOpen(t.getWindow(t.queue.waiting[0]), now) && !t.isAwaitingKey(t.queue.waiting[0], now)
 }
 
 // scheduleFlush starts a task if there is none, or if those that exist are behind.

@@ -46,9 +46,9 @@ type request struct {
 
 	// The remaining fields are guarded by the route's mutex.
 
-	// windowShare is the request's part of inFlightCount, or zero while it is in the sendQueue.
-	windowShare int
-	entry       windowEntry
+	// windowShare is the number of calls with which the request entered its window. It and credits are zero in the sendQueue.
+	windowShare, credits int
+	entry                windowEntry
 	// sender is nil in a renewed request, which takes no further calls.
 	sender *sender
 	// checkedAt is when the request was last known to have a call that is not cancelled.

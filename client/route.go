@@ -45,7 +45,7 @@ type route struct {
 	requests           map[ledger.SubmissionID]*request
 	replaced           replacedRequests
 	queue              sendQueue
-	window, readWindow congestionWindow
+	window, readWindow creditWindow
 	selector           ordererSelector
 	retries            retryPolicy
 	sizer              resultSizer
@@ -60,34 +60,28 @@ type windowScan struct {
 	hasOverdue, hasUnsent   bool
 }
 
-// getSubmissionShare returns r's part of submissionCount. A dependency read has none, so that stalled ones do not close the window of other dependencies' reads.
-func (r *request) getSubmissionShare() int {
-	if r.windowShare == 0 || r.dependencyIDs != "" {
-		return 0
-	}
-	return 1
-}
-
 func (t *route) enterWindow(r *request, now time.Time) {
-	r.windowShare = len(r.calls)
 	window := t.getWindow(r)
+	r.windowShare, r.credits = len(r.calls), r.computeCredits()
 	r.entry = window.bytes.addEntry(countTransferBytes(r.calls...), now)
-	window.inFlightCount += r.windowShare
-	window.submissionCount += r.getSubmissionShare()
-	window.peakCount = max(window.peakCount, window.inFlightCount)
+	window.budget.addCalls(r.windowShare)
+	window.addCredits(nil, r.credits)
 }
 
 func (t *route) leaveWindow(r *request) {
 	window := t.getWindow(r)
-	window.submissionCount -= r.getSubmissionShare()
-	window.inFlightCount -= r.windowShare
-	window.bytes.removeEntry(r.entry)
 	t.assignLink(r, nil)
-	r.windowShare, r.entry, r.failedBy = 0, windowEntry{}, 0
+	window.addCredits(nil, -r.credits)
+	window.budget.addCalls(-r.windowShare)
+	window.bytes.removeEntry(r.entry)
+	r.windowShare, r.credits, r.entry, r.failedBy = 0, 0, windowEntry{}, 0
 }
 
 // assignLink sets the link of r, which is in the window. next may be nil.
 func (t *route) assignLink(r *request, next *link) {
+	window := t.getWindow(r)
+	window.addCredits(r.link, -r.credits)
+	window.addCredits(next, r.credits)
 	if r.link != nil {
 		t.selector.heldCounts[r.link.index] -= r.windowShare
 	}
@@ -104,8 +98,12 @@ func (t *route) removeRequest(r *request) {
 }
 
 // returnToQueue takes back a request that the orderers do not accept now. Unless it only
-// awaits a dependency, that is congestion, and it is sent again before any later request.
+// awaits a dependency, that is congestion at those orderers, and it is sent again before any later request.
 func (t *route) returnToQueue(r *request, now time.Time) {
+	failedBy := r.failedBy
+	if r.link != nil {
+		failedBy |= r.link.bit
+	}
 	t.leaveWindow(r)
 	if r.isAwaitingMinimum {
 		r.isAwaitingMinimum, r.readyAt = false, now.Add(computeBackoff(min(r.delayCount, maxDependencyDelayDoublings)))
@@ -114,7 +112,11 @@ func (t *route) returnToQueue(r *request, now time.Time) {
 		return
 	}
 	heap.Push(&t.queue.waiting, r)
-	t.getWindow(r).recordRejection(now)
+	for index, candidate := range t.selector.links {
+		if failedBy&candidate.bit != 0 {
+			t.getWindow(r).shares[index].recordRejection(now)
+		}
+	}
 }
 
 // resendRequest is sendRequest, unless r needs a new signature: because it is about to
@@ -135,10 +137,14 @@ func (t *route) resendRequest(r *request, now time.Time) {
 	t.queue.renewed = append(t.queue.renewed, renewed)
 }
 
-// sendRequest sends r to the best orderer outside r.failedBy. If there is none, r
+// sendRequest sends r to the best orderer outside r.failedBy, if possible one with room in its share. If there is none, r
 // waits for a connection that is being opened, or else returns to the queue.
 func (t *route) sendRequest(r *request, now time.Time) {
-	if t.assignLink(r, t.selector.selectLink(now, r.failedBy)); r.link == nil {
+	next := t.selectLinkWithRoom(t.getWindow(r), 0, r.failedBy, now)
+	if next == nil {
+		next = t.selector.selectLink(now, r.failedBy)
+	}
+	if t.assignLink(r, next); next == nil {
 		if r.failedBy != 0 && t.selector.isExhausted(r.failedBy) {
 			t.returnToQueue(r, now)
 		}
@@ -204,9 +210,7 @@ func (t *route) removeAnswered(r *request, from *link, replies []submission.Rece
 		}
 	}
 	t.removeRequest(r)
-	window.rates.recordAnswer(len(r.calls)-overBudgetCount, now)
-	window.resumeAfterRejections(sentAt, t.retries.latency.GetSmoothed())
-	window.recordAnswer(len(r.calls), overBudgetCount)
+	window.budget.recordAnswer(len(r.calls), overBudgetCount)
 	return true
 }
 
@@ -258,10 +262,9 @@ func (t *route) handleRejection(from *link, rejection *wire.Rejection) {
 		// The link has carried the request, and its repetitions must leave room for others.
 		t.getWindow(r).bytes.recordTransfer(r.entry, now)
 	case ReasonOverloaded:
-		if (r.failedBy | from.bit).countMembers() > t.cluster.faultBound {
-			t.returnToQueue(r, now)
-			return
-		}
+		t.returnToQueue(r, now)
+		t.scheduleFlush(now)
+		return
 	case ReasonUnauthorized:
 		t.removeRequest(r)
 		t.workers.post(func() { abandonCalls(r.calls, errors.New("the orderers report that this profile is revoked")) })
@@ -281,6 +284,9 @@ func (t *route) handleLinkChange(changed *link, isBroken bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
+	if isBroken {
+		t.window.shares[changed.index].limit, t.readWindow.shares[changed.index].limit = initialShare, initialShare
+	}
 	for _, r := range t.requests {
 		if isBroken && r.link == changed {
 			t.failOver(r, now)

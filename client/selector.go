@@ -102,6 +102,12 @@ func (s *ordererSelector) computePenalty(candidate *link, state *linkState, now 
 	return penalty
 }
 
+// isFailing reports whether candidate has recently misbehaved, stopped or left a request unanswered.
+func (s *ordererSelector) isFailing(candidate *link, now time.Time) bool {
+	record, state := &s.suspicions[candidate.index], candidate.state.Load()
+	return state != nil && state.avoidUntil.After(now) || s.hasStopped(candidate) || record.until.After(now) && record.timeoutCount > 0
+}
+
 // hasStopped reports whether candidate sends nothing while other orderers answer pings.
 func (s *ordererSelector) hasStopped(candidate *link) bool {
 	return s.pings.isSilent(candidate) && s.pings.isSlow(candidate)

@@ -42,15 +42,26 @@ func TestWindowFollowsTheBudgetOfBlocks(t *testing.T) {
 	})
 }
 
-// As with real orderers, everything is rejected while the oldest unanswered submission has waited too long.
-func TestWindowResumesAfterOverload(t *testing.T) {
-	const transactionCount, executionTime = 60_000, 250 * time.Microsecond
-	const pipelineDelay, maxBacklogAge = 100 * time.Millisecond, 300 * time.Millisecond
+// Transactions arrive twice as fast as they are executed. As in v0.4.0, the orderers reject everything while the oldest
+// unanswered submission has waited too long. With stated shares, the route never lets it come to that.
+func TestWindowFollowsTheExecutors(t *testing.T) {
+	share := uint64(ledger.ComputeCredits(150, 0))
+	t.Run("stated shares", func(t *testing.T) { checkWindowFollowsExecutors(t, [4]uint64{share, share, share, share}, 102, false) })
+	t.Run("the preferred orderer states too little", func(t *testing.T) {
+		checkWindowFollowsExecutors(t, [4]uint64{1, share, share, share}, 102, false)
+	})
+	t.Run("orderers of v0.4.0", func(t *testing.T) { checkWindowFollowsExecutors(t, [4]uint64{}, 120, true) })
+}
+
+func checkWindowFollowsExecutors(t *testing.T, shares [4]uint64, maxPercent time.Duration, allowsRejections bool) {
+	const transactionCount, executionTime = 30_000, 250 * time.Microsecond
+	const pipelineDelay, maxBacklogAge = 100 * time.Millisecond, 500 * time.Millisecond
 	runSimulated(t, func(t *testing.T, c *simulatedCluster) {
 		type admission struct{ admittedAt, answeredAt time.Time }
 		var backlog []admission
 		var idleAt time.Time
 		var answerDelay time.Duration
+		var rejectionCount int
 		c.runLocked(func() {
 			c.getDelay = func(int) (delay time.Duration) {
 				delay, answerDelay = answerDelay, 0
@@ -61,12 +72,15 @@ func TestWindowResumesAfterOverload(t *testing.T) {
 			now := time.Now()
 			backlog = slices.DeleteFunc(backlog, func(each admission) bool { return !each.answeredAt.After(now) })
 			if len(backlog) > 0 && now.Sub(backlog[0].admittedAt) > maxBacklogAge {
+				rejectionCount++
 				return submissiontest.RejectWith(wire.RejectionReason_REJECTION_REASON_OVERLOADED)(orderer, received)
 			}
 			idleAt = now.Add(max(idleAt.Sub(now), 0) + time.Duration(received.Envelope.TransactionCount)*executionTime)
 			backlog = append(backlog, admission{now, idleAt.Add(pipelineDelay)})
 			answerDelay = idleAt.Sub(now) + pipelineDelay - simulatedLatency
-			return submissiontest.AnswerCorrectly(orderer, received)
+			answer := submissiontest.AnswerCorrectly(orderer, received)
+			answer.CreditShare = shares[slices.Index(c.Orderers, orderer)]
+			return answer
 		})
 		startedAt, pending := time.Now(), make([]<-chan Result, transactionCount)
 		for index := range pending {
@@ -78,19 +92,19 @@ func TestWindowResumesAfterOverload(t *testing.T) {
 			requireStatus(t, results, StatusApplied)
 		}
 		elapsed, minElapsed := time.Since(startedAt), transactionCount*executionTime
-		if t.Log(elapsed); elapsed > minElapsed*111/100 {
-			t.Errorf("%d transactions took %s, where %s suffice", transactionCount, elapsed, minElapsed)
+		if t.Log(elapsed); elapsed > minElapsed*maxPercent/100 || rejectionCount > 0 != allowsRejections {
+			t.Errorf("%d transactions took %s and %d rejections, where %s suffice", transactionCount, elapsed, rejectionCount, minElapsed)
 		}
 	})
 }
 
 func TestBurstOfManyIdentitiesSharesSignaturesWhileUnanswered(t *testing.T) {
-	const roundCount = 5
+	const roundCount, identityCount = 5, 1024
 	runSimulated(t, func(t *testing.T, c *simulatedCluster) {
 		requireReceipt(t, c.client, StatusApplied, "maker", Add("counter", 1))
 		c.runLocked(func() { c.getDelay = func(int) time.Duration { return 200 * time.Millisecond } })
 		var pending []<-chan Result
-		identities := c.newIdentities(minWindowSubmissions)
+		identities := c.newIdentities(identityCount)
 		for range roundCount {
 			for _, identity := range identities {
 				pending = append(pending, submitAsync(t.Context(), identity, increment))
@@ -101,8 +115,8 @@ func TestBurstOfManyIdentitiesSharesSignaturesWhileUnanswered(t *testing.T) {
 			requireStatus(t, results, StatusApplied)
 		}
 		c.runLocked(func() {
-			if count := c.submissionCounts[0] + c.submissionCounts[1] + c.submissionCounts[2]; count > 3*minWindowSubmissions {
-				t.Errorf("%d transactions took %d submissions, expected at most %d", len(pending), count, 3*minWindowSubmissions)
+			if count := c.submissionCounts[0] + c.submissionCounts[1] + c.submissionCounts[2]; count > 3*identityCount {
+				t.Errorf("%d transactions took %d submissions, expected at most %d", len(pending), count, 3*identityCount)
 			}
 		})
 	})
