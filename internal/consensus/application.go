@@ -61,6 +61,9 @@ type Application interface {
 	// CheckBlock decides whether to vote for a well-formed, uncertified child of
 	// parent that arrived at receivedAt.
 	CheckBlock(block *Block, parent *ledger.Header, receivedAt time.Time) error
+	// IsVoteDelayed reports whether flow control holds back the vote for a block that CheckBlock has not refused.
+	// The application calls Advance when that may have changed.
+	IsVoteDelayed(block *Block, receivedAt time.Time) bool
 	// FindBatch returns a pending batch, or nil.
 	FindBatch(digest ledger.Hash) *ledger.Batch
 	// FindUncheckedBatch also returns a batch that is still being checked.

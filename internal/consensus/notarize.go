@@ -67,10 +67,12 @@ func (r *Replica) sendReservedVote() {
 		return
 	}
 	if r.isVoteUnchecked {
-		if err := r.application.CheckBlock(e.Block, parent, e.proposal.receivedAt); err != nil {
-			if !errors.Is(err, ErrDeferred) {
-				r.rejectProposal(e, err)
-			}
+		err := r.application.CheckBlock(e.Block, parent, e.proposal.receivedAt)
+		if err != nil && !errors.Is(err, ErrDeferred) {
+			r.rejectProposal(e, err)
+			return
+		}
+		if r.application.IsVoteDelayed(e.Block, e.proposal.receivedAt) || err != nil {
 			return
 		}
 		r.isVoteUnchecked = false

@@ -1,7 +1,7 @@
 package ledger
 
-// creditsPerTransaction makes a small transaction count as much as the bytes that take an executor the same time.
-const creditsPerTransaction = 5 << 10
+// creditsPerTransaction is about twice the bytes that take an executor as long as a small transaction, whose cost varies more.
+const creditsPerTransaction = 10 << 10
 
 // ComputeCredits returns the declared work of transactions in the unit of flow control. byteCount includes their
 // reservations for results and steps. Orderers and clients must agree on the result, but no block's validity depends on it.

@@ -15,7 +15,7 @@ const (
 	FreeSteps = 4_000
 	// MaxDeclaredSteps bounds the extra steps of all transactions of a submission together.
 	MaxDeclaredSteps = 2_000_000
-	// With reservedBytesPerStep, one call at the limit fills a cluster's initial credit window.
+	// With reservedBytesPerStep, one call at the limit fills most of a cluster's initial credit window.
 	reservedBytesPerStep = 3
 )
 

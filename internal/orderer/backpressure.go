@@ -75,12 +75,12 @@ func (o releaseObserver) NoteBundle(height uint64, byteCount int, receivedAt tim
 	o.log.noteAnswered(height)
 }
 
-// checkWork returns consensus.ErrDeferred while a backlogged cluster needs this voter to delay its vote.
-func (v *voter) checkWork(header *ledger.Header, receivedAt time.Time) error {
-	voteDelay := v.log.budgetShare.Slowdown.NoteProposal(header.ComputeWork(), header.ComputeByteWork())
-	if remaining := timing.GetRemaining(voteDelay, receivedAt, v.log.env.Now()); remaining > 0 {
+// IsVoteDelayed applies the slowdown that a backlogged cluster has requested.
+func (v *voter) IsVoteDelayed(block *consensus.Block, receivedAt time.Time) bool {
+	voteDelay := v.log.budgetShare.Slowdown.NoteProposal(block.Header.ComputeWork(), block.Header.ComputeByteWork())
+	remaining := timing.GetRemaining(voteDelay, receivedAt, v.log.env.Now())
+	if remaining > 0 {
 		v.pacingTimer.Reset(remaining)
-		return consensus.ErrDeferred
 	}
-	return nil
+	return remaining > 0
 }

@@ -173,12 +173,12 @@ func TestFaultyOrdererCannotOutrunExecutionWithSteps(t *testing.T) {
 // Each of 100 keys offers a call at the step limit.
 func TestDeclaredStepsOfSeveralKeysShareOneWindow(t *testing.T) {
 	c := startCluster(t)
-	if count := c.countOrdered(100, 1, func() []byte { return c.encodeCalls(1, ledger.MaxDeclaredSteps) }); count != 1 {
-		t.Errorf("%d calls were ordered, expected 1", count)
+	if count := c.countOrdered(100, 1, func() []byte { return c.encodeCalls(1, ledger.MaxDeclaredSteps) }); count != 2 {
+		t.Errorf("%d calls were ordered, expected 2", count)
 	}
 	c.submit(firstClient, privateName, c.encodeCalls(1, 16384))
 	c.RunFor(100 * time.Millisecond)
-	c.checkPosition(2)
+	c.checkPosition(3)
 }
 
 // Each submission is small, but copies large values. No header declares that work.

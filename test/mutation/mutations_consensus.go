@@ -61,7 +61,7 @@ func init() {
 		{"Slots: admit blocks only through a checkpoint", "internal/filter/admission.go", "return !holdsCheckpoint", "return true"},
 		{"Read: not below the height at its arrival", "internal/orderer/vector/read_gate.go", "g.frontiers.getUsable(dependency).Height",
 			"g.frontiers[dependency].getRequiredHeight(g.env.Now().Add(-FreshnessBound / 100))"},
-		{"Budget: a backlog delays votes", "internal/orderer/voter.go", ", v.checkWork(header, receivedAt)", ""},
+		{"Budget: a backlog delays votes", "internal/orderer/backpressure.go", "return remaining > 0", "return false"},
 		{"Votes: a certificate replaces an unsent vote", "internal/consensus/chain.go",
 			"r.sendCertificateInsteadOfVote(certificate)", ""},
 	}...)

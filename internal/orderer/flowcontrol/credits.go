@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// InitialCredits is the smallest window: one block of bytes, or about 800 small transactions.
-	InitialCredits = ledger.MaxBlockBytes
+	// InitialCredits is the smallest window: two blocks of bytes, or about 800 small transactions.
+	InitialCredits = 2 * ledger.MaxBlockBytes
 	// maxUnorderedBytes bounds an origin's admitted submissions that are in no block yet, whatever the window.
 	maxUnorderedBytes = 2 * ledger.MaxBlockBytes
 )
@@ -31,6 +31,7 @@ type CreditWindow struct {
 //
 // The origins cannot see each other's unordered work, so each assumes that the others have as much. Slow ordering is no
 // load on the executors: while a submission waits for it, the origin may go on admitting at twice the window's rate.
+// That rate falls to zero over the last quarter of the window, or the origins together would overshoot it.
 func (w *CreditWindow) hasRoom(fraction float64, isCongested bool, now time.Time) bool {
 	size, admitted := w.getSize(now), float64(w.admittedCredits)
 	switch {
@@ -44,7 +45,8 @@ func (w *CreditWindow) hasRoom(fraction float64, isCongested bool, now time.Time
 	var excess float64
 	if len(w.unordered) > 0 {
 		orderingTime := min(now.Sub(w.unordered[0].queuedAt).Abs(), TargetLatency)
-		excess = max(float64(w.unorderedCredits)-2*size*orderingTime.Seconds()/TargetLatency.Seconds(), 0)
+		allowance := min(2*size, 8*(size-w.getWork()))
+		excess = max(float64(w.unorderedCredits)-allowance*orderingTime.Seconds()/TargetLatency.Seconds(), 0)
 	}
 	return w.getWork()+w.originCount*excess < fraction*size
 }

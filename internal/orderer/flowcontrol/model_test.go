@@ -89,7 +89,7 @@ func newModelCluster() *modelCluster {
 	c := &modelCluster{conditions: usualConditions, network: simnet.New(1, parameters), random: rand.New(rand.NewPCG(1, 2))}
 	for _, id := range parameters.ListOrderers(ownCluster) {
 		queue := NewAdmissionQueue(fetchtest.AddNode(c.network, parameters, id).Env, parameters.OrdererCount(), func() bool { return false })
-		c.origins = append(c.origins, &modelOrigin{queue: queue, share: 2 * InitialCredits})
+		c.origins = append(c.origins, &modelOrigin{queue: queue, share: InitialCredits / 2})
 	}
 	return c
 }

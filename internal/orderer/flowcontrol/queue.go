@@ -18,9 +18,9 @@ const (
 	// share may add to them, and from twice that no client.
 	maxWaitingBytes = 16 << 20
 	// A client without another submission is light if this one is within both limits.
-	maxLightBytes, maxLightCredits = 2 << 10, 96 << 10
+	maxLightBytes, maxLightCredits = 2 << 10, 128 << 10
 	// resumeFraction of the window must be reached again before held tickets are admitted, so that they form large batches.
-	resumeFraction = 7.0 / 8
+	resumeFraction = 15.0 / 16
 	// pollPeriod separates the checks of the window while tickets are held and nothing else happens.
 	pollPeriod = TargetLatency / 32
 )
@@ -284,16 +284,17 @@ func (q *AdmissionQueue) FindUnansweredBlock() (height uint64, found bool) {
 // ComputeShare returns the positive number of credits that connection should have unanswered at this origin: those that are
 // admitted, and as many more as the queue can hold, and serve well within MaxHoldTime.
 func (q *AdmissionQueue) ComputeShare(connection ledger.NodeID) uint64 {
-	headroom := int(min(q.window.getSize(q.env.Now())/2, q.creditsPerByte*maxWaitingBytes/2))
+	size := q.window.getSize(q.env.Now())
+	headroom := size / (4 * q.window.originCount)
 	if q.heldClientCount == 0 {
-		headroom = max(headroom, InitialCredits)
-	} else {
-		headroom /= 2 * int(q.window.originCount) * q.heldClientCount
-		if client := q.accounts[connection.GetClient()]; client != nil {
-			headroom /= max(client.connectionCount, 1)
-		}
+		// While the window is not full, the connection can go on through a stall of the ordering, or start a burst.
+		headroom = max(headroom, (size-q.window.getWork())/2, InitialCredits/2)
 	}
-	return uint64(q.creditsByConnection[connection] + headroom + 1)
+	headroom = min(headroom, max(q.creditsPerByte, 1)*maxWaitingBytes/2)
+	if client := q.accounts[connection.GetClient()]; q.heldClientCount > 0 && client != nil {
+		headroom /= float64(max(client.connectionCount, 1))
+	}
+	return uint64(q.creditsByConnection[connection] + int(headroom)/max(q.heldClientCount, 1) + 1)
 }
 
 // ticketHeap orders tickets by rank, the lowest first.

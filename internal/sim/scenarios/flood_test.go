@@ -16,20 +16,18 @@ import (
 // second, which fill its window, while another client submits to each of collections.
 // It returns that client's transactions, by collection.
 func (s *scenario) runFlood(company ledger.CompanyID, flooded *ledger.Collection, collections ...*ledger.Collection) [][]*sim.Transaction {
-	const floodCount, interval = 100, 10 * time.Millisecond
+	const floodCount, stepCount, interval = 100, 150, 10 * time.Millisecond
 	// A block takes an executor about 25 ms, whatever its size.
+	defer func(usual time.Duration) { s.Network.MaxJobDelay = usual }(s.Network.MaxJobDelay)
 	s.Network.MaxJobDelay = 50 * time.Millisecond
 	client, send, err := s.NewFaultyClient(company, floodCount)
 	s.requireNoError(err)
 	flooding := byzantine.ClientVariants[slices.IndexFunc(byzantine.ClientVariants, func(v byzantine.ClientVariant) bool { return v.Name == "flooding" })]
-	rejectionCount := s.countMessages(func(_, to ledger.NodeID, message *wire.Message) bool {
-		return message.GetRejection().GetReason() == wire.RejectionReason_REJECTION_REASON_OVERLOADED && to != s.getClient(company).Host.GetID()
-	})
 	ownRejectionCount := s.countMessages(func(_, to ledger.NodeID, message *wire.Message) bool {
 		return message.GetRejection() != nil && to == s.getClient(company).Host.GetID()
 	})
 	transactions := make([][]*sim.Transaction, len(collections))
-	for step := range 150 {
+	for step := range stepCount {
 		for _, addressed := range client.BuildMessages(flooding, flooded, s.Network.Now()) {
 			send(addressed)
 		}
@@ -40,7 +38,8 @@ func (s *scenario) runFlood(company ledger.CompanyID, flooded *ledger.Collection
 		}
 		s.runFor(interval)
 	}
-	s.requireTrue(*rejectionCount > 0, "the flood did not overload the collection")
+	orderedCount := s.getTip(flooded).GetLastPosition()
+	s.requireTrue(orderedCount < floodCount*stepCount*3/4, "the flood did not overload the collection: %d transactions were ordered", orderedCount)
 	s.requireTrue(*ownRejectionCount == 0, "the other client got %d rejections", *ownRejectionCount)
 	return transactions
 }

@@ -95,7 +95,7 @@ func TestBacklogOfFullBlocksCausesNoLeaderChange(t *testing.T) {
 		load.sendPuts(outboxPutCount, 4000)
 		load.sendPuts(400, 400)
 		load.awaitAnswers()
-		s.requireTrue(load.rejectionCount > 0, "the load did not fill the outboxes")
+		s.requireTrue(load.maxLatency > 3*time.Second, "the load caused no backlog of seconds")
 		s.requireTerm(collection, term)
 	})
 }
