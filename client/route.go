@@ -51,6 +51,9 @@ type route struct {
 	sizer              resultSizer
 
 	lastScan windowScan
+	// unstagedBytes are those of the transactions that have stopped waiting for this shard since unstagedSince.
+	unstagedBytes int
+	unstagedSince time.Time
 }
 
 // windowScan is what the last scanWindow found.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,9 +10,12 @@ import (
 	"pinegate.example/cordon/internal/contract"
 )
 
-// A call stops waiting for its values to be staged once one of their shards has answered nothing for maxStagingSilence.
-// The complete transaction may not need that shard. It would only add to the load of one that is slow.
-const maxStagingSilence = 3 * time.Second
+// A call may stop waiting for its values to be staged once one of their shards has answered nothing for maxStagingSilence.
+// Every shard then receives all of its values, so only maxUnstagedBytes may do that in each such period.
+const (
+	maxStagingSilence = 3 * time.Second
+	maxUnstagedBytes  = 1 << 20
+)
 
 // A staged transaction may wait behind a window's bytes with its first part, with its other parts, and with itself.
 const stagedRoundCount = 3
@@ -60,7 +64,9 @@ func (c *call) stageValues() bool {
 	startPart := func(part *call) {
 		part.ctx, part.owner, part.target, part.firstCredentialIndex = ctx, c.owner, c.target, c.firstCredentialIndex
 		part.start()
-		part.cancelAfterSilence(timeout, cancel)
+		if !c.needsShard(part.route) {
+			part.cancelAfterSilence(len(c.transaction.Encoded), timeout, cancel)
+		}
 	}
 	startOtherParts := sync.OnceFunc(func() {
 		for _, values := range parts[1:] {
@@ -74,19 +80,38 @@ func (c *call) stageValues() bool {
 	return true
 }
 
-// cancelAfterSilence calls cancel if the route of the started call c answers nothing for timeout before c ends.
-func (c *call) cancelAfterSilence(timeout time.Duration, cancel context.CancelFunc) {
+// needsShard reports whether the complete transaction of c would also wait for the shard of other.
+func (c *call) needsShard(other *route) bool {
+	return other == c.route || slices.ContainsFunc(c.transaction.Keys, func(key contract.Key) bool {
+		return !key.IsOverwritten && key.ShardHash.GetShard(len(c.target.routes)) == other.cluster.id.Shard
+	})
+}
+
+// cancelAfterSilence calls cancel if the route of the started call c answers nothing for timeout before c ends, and allows
+// a complete transaction of byteCount bytes.
+func (c *call) cancelAfterSilence(byteCount int, timeout time.Duration, cancel context.CancelFunc) {
 	timer := time.AfterFunc(timeout, func() {
-		c.route.mutex.Lock()
-		isSilent := time.Since(c.route.retries.answeredAt) >= timeout
-		c.route.mutex.Unlock()
 		switch {
 		case c.hasEnded():
-		case isSilent:
+		case c.route.claimUnstagedBytes(byteCount, timeout):
 			cancel()
 		default:
-			c.cancelAfterSilence(timeout, cancel)
+			c.cancelAfterSilence(byteCount, timeout, cancel)
 		}
 	})
 	context.AfterFunc(c.ctx, func() { timer.Stop() })
+}
+
+func (t *route) claimUnstagedBytes(byteCount int, timeout time.Duration) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	if now.Sub(t.unstagedSince) >= maxStagingSilence {
+		t.unstagedSince, t.unstagedBytes = now, 0
+	}
+	if now.Sub(t.retries.answeredAt) < timeout || t.unstagedBytes >= maxUnstagedBytes {
+		return false
+	}
+	t.unstagedBytes += byteCount
+	return true
 }
