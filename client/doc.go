@@ -39,8 +39,8 @@
 // credential and read the same dependencies. An idle client sends at once, and a busy one collects
 // transactions for a small fraction of the current latency.
 //
-// Each shard of each collection has its own queue and congestion window, so an overloaded shard delays no
-// other. Dependency reads have a second window, so those that wait for a lag delay no transaction without a read.
+// Each shard of each collection has its own queue and window, so an overloaded shard delays no other. The
+// orderers state the size of the window with their receipts. Dependency reads have a second window, so those that wait for a lag delay no transaction without a read.
 // Transactions of similar size leave oldest first, and small ones pass a backlog of large ones.
 // A transaction is signed only when the window admits it, so that it does not expire in the queue. On a slow
 // link, the client holds back a transaction that would spend most of its timeout behind others. That

@@ -33,7 +33,8 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [Calls run in parallel](parallel-calls.md)
 - [Evaluating a call in the client](evaluation.md)
 - [Predicting the size of a result](result-reservations.md)
-- [Congestion control in the SDK](client-congestion.md)
+- [One rule for flow control](flow-control.md)
+- [Congestion control in the SDK](client-congestion.md). Its window of transactions is **superseded** by [One rule for flow control](flow-control.md).
 - [Congestion collapse with large values](large-value-overload.md)
 - [A node with a thousand collections](many-collections.md)
 - [Unusual shapes of load](width.md)
