@@ -38,6 +38,7 @@ An age limit is either open or closed. It needs 10 s to learn a higher floor, an
 - **The first probes were too eager.** One in the first late period raised the queue of a burst from 3.6 to 5.4 s. Probes before the last one had taken effect compounded, and left a standing queue of 4 s.
 - **Unordered work is invisible to the other origins.** Counting it in full closes the window under slow ordering, and not counting it lets four origins overshoot. The allowance for it first stayed constant, which kept saturated executors at 1.5 times the target.
 - **The slowdown must not count one large block as a rate.** With the decayed sum of answers as its window, a faulty origin's blocks of 3.3 s each grew the lag past 15 s. With the measured rate it is 8.7 s, against 9.8 before.
+- **A light client needs more than one submission.** With an exception only for the first, one that sent 20 a second waited for room behind an overshoot of the flood.
 - **Resuming at 7/8 of the window** gave 7 blocks a second under saturation on real processes, and 15/16 gives 14.
 - **A share of half the window whenever nothing was held** caused lasting rejections under overload, since the queue is briefly empty after each release. It is now half of the *free* window.
 

@@ -147,7 +147,7 @@ func (c *testCluster) countOrdered(clientCount, roundCount int, encodeSubmission
 	return int(c.subject.history.delivered.GetLastPosition() - position)
 }
 
-func TestFullWindowAdmitsOneSubmissionOfEachLightClient(t *testing.T) {
+func TestFullWindowAdmitsFewSubmissionsOfEachLightClient(t *testing.T) {
 	for name, test := range map[string]struct {
 		byteCount, expectedCount int
 		edit                     func(*wire.Envelope)

@@ -6,7 +6,7 @@ func init() {
 		{"Credits: equal shares of the clients", flowControl + "queue.go", "max(q.servedRank, client.endRank)", "q.nextNumber"},
 		{"Credits: a client's share of the waiting bytes", flowControl + "queue.go", "client.waitingBytes < maxWaitingBytes/(2*len(q.accounts))", "true"},
 		{"Credits: the limit of the waiting bytes", flowControl + "queue.go", "q.waitingBytes < 2*maxWaitingBytes && ", ""},
-		disable("Credits: an origin's guaranteed share", flowControl+"credits.go", "admitted < size/(2*w.originCount)"),
+		disable("Credits: an origin's guaranteed share", flowControl+"credits.go", "admitted < w.getGuaranteedCredits()"),
 		disable("Credits: a rising latency shrinks the window", flowControl+"window.go", "late.latency > baseLatency+TargetLatency/4"),
 		{"Credits: a constant latency is probed", flowControl + "window.go", "probeGain*w.size", "w.size"},
 

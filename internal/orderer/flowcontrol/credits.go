@@ -27,6 +27,9 @@ type CreditWindow struct {
 	admittedCredits int
 }
 
+// getGuaranteedCredits returns what this origin may always have unanswered, so that a flood through another cannot starve it.
+func (w *CreditWindow) getGuaranteedCredits() float64 { return w.size / (2 * w.originCount) }
+
 // hasRoom reports whether this origin may admit a submission of any size without exceeding fraction of the window.
 //
 // The origins cannot see each other's unordered work, so each assumes that the others have as much. Slow ordering is no
@@ -39,8 +42,8 @@ func (w *CreditWindow) hasRoom(fraction float64, isCongested bool, now time.Time
 		return false
 	case isCongested:
 		return admitted < InitialCredits/w.originCount
-	case admitted < size/(2*w.originCount):
-		return true // A flood through another origin cannot starve this one.
+	case admitted < w.getGuaranteedCredits():
+		return true
 	}
 	var excess float64
 	if len(w.unordered) > 0 {

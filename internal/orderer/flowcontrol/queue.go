@@ -17,7 +17,7 @@ const (
 	// From maxWaitingBytes of held submissions and unordered reads on, only a client with less than half of an equal
 	// share may add to them, and from twice that no client.
 	maxWaitingBytes = 16 << 20
-	// A client without another submission is light if this one is within both limits.
+	// Only a submission within both limits can be light.
 	maxLightBytes, maxLightCredits = 2 << 10, 128 << 10
 	// resumeFraction of the window must be reached again before held tickets are admitted, so that they form large batches.
 	resumeFraction = 15.0 / 16
@@ -52,7 +52,7 @@ type Ticket struct {
 
 // account holds the totals of one client, over all of its connections.
 type account struct {
-	ticketCount, heldCount, waitingBytes int
+	ticketCount, heldCount, waitingBytes, admittedCredits int
 	// connectionCount is the number of connections with an admitted ticket.
 	connectionCount int
 	// endRank follows the credits of the last held ticket.
@@ -92,13 +92,19 @@ func NewAdmissionQueue(env node.Env, originCount int, isCongested func() bool) *
 // TryAdmit admits ticket if its client is light, or if nothing is held and the window has room.
 func (q *AdmissionQueue) TryAdmit(ticket *Ticket) bool {
 	now := q.env.Now()
-	isLight := ticket.ByteCount <= maxLightBytes && ticket.Credits <= maxLightCredits && q.accounts[ticket.Connection.GetClient()] == nil
-	if ticket.HasReads && !q.canWait(ticket) || !isLight && (q.heldClientCount > 0 || !q.window.hasRoom(1, q.isCongested(), now)) {
+	if ticket.HasReads && !q.canWait(ticket) || (q.heldClientCount > 0 || !q.window.hasRoom(1, q.isCongested(), now)) && !q.isLight(ticket) {
 		return false
 	}
 	q.openAccount(ticket)
 	q.admitTicket(ticket, now)
 	return true
+}
+
+// isLight reports whether ticket is small, and its client has either no other or less than its part of the origin's guaranteed credits.
+func (q *AdmissionQueue) isLight(ticket *Ticket) bool {
+	client := q.accounts[ticket.Connection.GetClient()]
+	return ticket.ByteCount <= maxLightBytes && ticket.Credits <= maxLightCredits &&
+		(client == nil || client.heldCount == 0 && float64(client.admittedCredits*len(q.accounts)) < q.window.getGuaranteedCredits())
 }
 
 // TryHold queues a ticket that TryAdmit has refused, unless too many bytes wait. finishHold runs when the ticket is
@@ -145,6 +151,7 @@ func (q *AdmissionQueue) admitTicket(ticket *Ticket, now time.Time) {
 func (q *AdmissionQueue) addAdmitted(ticket *Ticket, sign int) {
 	credits := sign * ticket.Credits
 	q.window.admittedCredits += credits
+	ticket.account.admittedCredits += credits
 	if q.admittedBytes += sign * ticket.ByteCount; q.admittedBytes > 0 {
 		q.creditsPerByte = float64(q.window.admittedCredits) / float64(q.admittedBytes)
 	}
