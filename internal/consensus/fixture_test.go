@@ -205,7 +205,7 @@ func (v *testVoter) HandleCommit(block *consensus.Block) {
 func (v *testVoter) CheckBlock(*consensus.Block, *ledger.Header, time.Time) error { return v.verdict }
 
 func (v *testVoter) IsVoteDelayed(*consensus.Block, time.Time) bool { return false }
-func (v *testVoter) FindBatch(ledger.Hash) *ledger.Batch                          { return v.received }
+func (v *testVoter) FindBatch(ledger.Hash) *ledger.Batch            { return v.received }
 func (v *testVoter) FindUncheckedBatch(ledger.Hash) *ledger.Batch {
 	return cmp.Or(v.unchecked, v.received)
 }

@@ -71,19 +71,19 @@ func TestHeldSubmissionIsRejectedUnlessExecutorsAnswer(t *testing.T) {
 	if c.RunFor(flowcontrol.TargetLatency / 2); c.getLastRejection() != reasonOverloaded {
 		t.Errorf("the client received %v, expected a rejection", c.clientMessages)
 	}
-	c.checkOrdered(secondClient, 1, nil, true)
+	c.checkOrdered(secondClient, nil, true)
 	c.sendRelease(0, c.buildRelease(c.lastSubmission))
 	if c.RunFor(time.Minute); c.subject.intake.HasWaiters() {
 		t.Error("submissions that the executors have passed are still awaited")
 	}
-	c.checkOrdered(firstClient, 1, nil, true)
+	c.checkOrdered(firstClient, nil, true)
 }
 
 func TestNewConnectionGetsNoNewShareUnderOverload(t *testing.T) {
 	c := startCluster(t)
 	c.startBacklog()
-	c.checkOrdered(firstClient.WithConnection(1), 1, nil, false)
-	c.checkOrdered(secondClient.WithConnection(1), 1, nil, true)
+	c.checkOrdered(firstClient.WithConnection(1), nil, false)
+	c.checkOrdered(secondClient.WithConnection(1), nil, true)
 }
 
 func TestUnorderedAndHeldBytesAreBounded(t *testing.T) {
@@ -116,11 +116,11 @@ func TestStalledWindowRejectsEveryClient(t *testing.T) {
 	c.checkAdmission(secondClient, nil, reasonOverloaded)
 }
 
-// checkOrdered submits byteCount bytes, and checks whether they are ordered at once.
-func (c *testCluster) checkOrdered(client ledger.NodeID, byteCount int, edit func(*wire.Envelope), isExpected bool) {
+// checkOrdered checks whether a small submission is ordered at once.
+func (c *testCluster) checkOrdered(client ledger.NodeID, edit func(*wire.Envelope), isExpected bool) {
 	c.t.Helper()
 	position := c.subject.history.delivered.GetLastPosition()
-	c.submit(client, privateName, c.encodeSubmission(privateName, byteCount, edit))
+	c.submit(client, privateName, c.encodeSubmission(privateName, 1, edit))
 	c.RunFor(100 * time.Millisecond)
 	if isOrdered := c.subject.history.delivered.GetLastPosition() > position; isOrdered != isExpected {
 		c.t.Fatalf("ordering of the submission is %t, expected %t", isOrdered, isExpected)
@@ -133,7 +133,7 @@ const backlogCount = 4 * ledger.MaxTransactionsPerSubmission
 // startBacklog fills the window with backlogCount transactions of firstClient, to which no executor replies.
 func (c *testCluster) startBacklog() {
 	for range backlogCount / ledger.MaxTransactionsPerSubmission {
-		c.checkOrdered(firstClient, 1, setMaxTransactionCount, true)
+		c.checkOrdered(firstClient, setMaxTransactionCount, true)
 	}
 }
 
@@ -181,7 +181,7 @@ func TestBacklogEndsOnlyWithRelease(t *testing.T) {
 	c := startCluster(t)
 	c.startBacklog()
 	c.RunFor(time.Minute)
-	c.checkOrdered(firstClient, 1, nil, false)
+	c.checkOrdered(firstClient, nil, false)
 	c.sendRelease(0, c.buildRelease(c.encodeSubmission(privateName, 1, nil)))
 	c.RunFor(100 * time.Millisecond)
 	c.checkPosition(backlogCount + 1)

@@ -22,7 +22,7 @@ func TestReservedResultsAreLimitedAndSharedAmongClients(t *testing.T) {
 		t.Errorf("%d reads were ordered, expected about %d", count, expected)
 	}
 	// The largest reservation of another client precedes all held reads.
-	c.checkOrdered(secondClient, 1, setResultBytes(ledger.MaxReservedBytes), false)
+	c.checkOrdered(secondClient, setResultBytes(ledger.MaxReservedBytes), false)
 	largest := ledger.ComputeSubmissionID(c.lastSubmission)
 	c.sendRelease(0, c.buildRelease(encodeRead()))
 	c.RunFor(flowcontrol.MaxHoldTime + flowcontrol.TargetLatency)

@@ -16,7 +16,7 @@ func TestUnsignedReleaseDoesNotEndOverloadControl(t *testing.T) {
 	forged := c.buildRelease([]byte("a submission that no client awaits"))
 	forged.Signature = nil
 	c.sendRelease(0, forged)
-	c.checkOrdered(firstClient, 1, nil, false)
+	c.checkOrdered(firstClient, nil, false)
 	c.requireMisbehavior(ownCluster.Filter(0, 0), "threshold signature")
 }
 

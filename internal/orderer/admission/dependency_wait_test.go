@@ -18,6 +18,8 @@ type stalledLog struct {
 	checkCount int
 }
 
+func (l *stalledLog) GetCongestion() Congestion { return CongestionNone }
+
 func (l *stalledLog) FindStall(ledger.CollectionID, int, bool) (time.Time, bool) {
 	l.checkCount++
 	return l.stalledAt, true

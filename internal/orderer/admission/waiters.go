@@ -38,6 +38,8 @@ type waiters struct {
 
 	// delivered is in ascending height. Its first element is never a removed one.
 	delivered []*waiter
+	// passedCount elements at the start of delivered have returned their credits.
+	passedCount int
 	// timedHeight was answeredHeight when timer started.
 	answeredHeight, timedHeight uint64
 	timer                       node.Timer
@@ -65,7 +67,7 @@ func (w *waiters) remove(removed *waiter) {
 	}
 	for len(w.delivered) > 0 && w.delivered[0].isRemoved {
 		w.delivered[0] = nil
-		w.delivered = w.delivered[1:]
+		w.delivered, w.passedCount = w.delivered[1:], max(w.passedCount-1, 0)
 	}
 	if len(w.delivered) == 0 {
 		w.timer.Stop()
@@ -89,7 +91,11 @@ func (w *waiters) noteAnswered(height uint64) {
 	w.scheduleRemoval()
 }
 
+// scheduleRemoval returns the credits at once, so that submissions which do not decrypt cannot keep an origin congested.
 func (w *waiters) scheduleRemoval() {
+	for ; w.passedCount < len(w.delivered) && w.delivered[w.passedCount].height <= w.answeredHeight; w.passedCount++ {
+		w.queue.Remove(&w.delivered[w.passedCount].Ticket)
+	}
 	if len(w.delivered) > 0 && w.delivered[0].height <= w.answeredHeight && !w.timer.IsRunning() {
 		w.timedHeight = w.answeredHeight
 		w.timer.Reset(skippedTimeout)

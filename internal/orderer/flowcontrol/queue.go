@@ -277,6 +277,9 @@ func (q *AdmissionQueue) NoteAnswered(height uint64) (deliveredAt time.Time, tra
 	return last.deliveredAt, last.transactionCount, found && last.height == height
 }
 
+// GetAdmittedBytes returns the size of the admitted submissions that are unanswered.
+func (q *AdmissionQueue) GetAdmittedBytes() int { return q.admittedBytes }
+
 // GetAnsweredHeight returns the highest argument of NoteAnswered.
 func (q *AdmissionQueue) GetAnsweredHeight() uint64 { return q.window.answeredHeight }
 
