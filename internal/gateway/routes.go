@@ -61,7 +61,10 @@ func (g *gateway) buildMux() *http.ServeMux {
 	for pattern, candidates := range routesByPath {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) { g.dispatchMethod(candidates, writer, request) })
 	}
-	mux.Handle("/metrics", g.metrics.handler)
+	mux.HandleFunc("GET /metrics", func(writer http.ResponseWriter, request *http.Request) {
+		renewWriteDeadline(writer)
+		g.metrics.handler.ServeHTTP(writer, request)
+	})
 	mux.HandleFunc("/", g.sendUnknownPath)
 	return mux
 }

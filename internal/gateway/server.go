@@ -16,8 +16,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"pinegate.example/cordon/internal/boundedfile"
 	"pinegate.example/cordon/internal/logqueue"
 	"pinegate.example/cordon/internal/pagebudget"
@@ -33,8 +31,8 @@ const (
 	maxHeldBytes = 256 << 20
 	// maxFetchCount bounds the queries that wait for pages, and maxGroupFetchCount those of one waitGroup.
 	maxFetchCount, maxGroupFetchCount = 1024, 64
-	// maxGroupStreamCount bounds the open streams of one waitGroup.
-	maxGroupStreamCount = 256
+	// maxStreamCount leaves connections for the probes and other requests. maxGroupStreamCount bounds the open streams of one waitGroup.
+	maxStreamCount, maxGroupStreamCount = maxConnections - 256, 256
 	// ballastBytes count as live heap, and are never touched. They make collections, which
 	// scan every connection's stack, less frequent; see journal/gateway.md.
 	ballastBytes = 128 << 20
@@ -95,7 +93,8 @@ func Run(ctx context.Context, options Options, stderr io.Writer) error {
 	if err != nil {
 		return fmt.Errorf("%w; choose another address with --listen", err)
 	}
-	listener, scheme := netutil.LimitListener(tcpListener, maxConnections), "http"
+	limiter := newConnectionLimiter(tcpListener, maxConnections)
+	listener, scheme := net.Listener(limiter), "http"
 	if g.certificate.Load() != nil {
 		getCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return g.certificate.Load(), nil }
 		listener, scheme = tls.NewListener(listener, &tls.Config{GetCertificate: getCertificate, MinVersion: tls.VersionTLS13}), "https"
@@ -105,12 +104,7 @@ func Run(ctx context.Context, options Options, stderr io.Writer) error {
 		fmt.Fprintln(stderr, lineCount, "lines were dropped, because the log was not read")
 	})
 	defer queuedLog.Close()
-	server := &http.Server{
-		Handler: g, ErrorLog: log.New(queuedLog, "", log.LstdFlags), DisableGeneralOptionsHandler: true, MaxHeaderBytes: maxHeaderBytes,
-		ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, IdleTimeout: idleTimeout,
-		// This deadline must outlast the reading of a body, after which the handler replaces it.
-		WriteTimeout: requestTimeout + options.Timeout + writeTimeout,
-	}
+	server := g.buildServer(limiter, log.New(queuedLog, "", log.LstdFlags))
 	defer server.Close()
 	fmt.Fprintf(queuedLog, "listening on %s://%s as a client of %s; the bearer token is in %s\n", scheme, listener.Addr(), g.identities.Load().ledger.GetCompany(), options.TokenPath)
 	go g.watchFiles(ctx, signals, server.ErrorLog)
@@ -129,6 +123,15 @@ func Run(ctx context.Context, options Options, stderr io.Writer) error {
 	return nil
 }
 
+func (g *gateway) buildServer(limiter *connectionLimiter, errorLog *log.Logger) *http.Server {
+	return &http.Server{
+		Handler: discardUnreadBodies(g), ConnState: limiter.handleState, ErrorLog: errorLog, DisableGeneralOptionsHandler: true, MaxHeaderBytes: maxHeaderBytes,
+		ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, IdleTimeout: idleTimeout,
+		// This deadline must outlast the reading of a body, after which the handler replaces it.
+		WriteTimeout: requestTimeout + g.timeout + writeTimeout,
+	}
+}
+
 func (o *Options) resolveEndpoint() (*net.TCPAddr, error) {
 	address, err := net.ResolveTCPAddr("tcp", o.Address)
 	switch {
@@ -145,7 +148,7 @@ func (o *Options) resolveEndpoint() (*net.TCPAddr, error) {
 func newGateway(stopping context.Context, timeout time.Duration) *gateway {
 	g := &gateway{
 		timeout: timeout, stopping: stopping, byteBudget: pagebudget.NewBudget(maxHeldBytes, maxHeldBytes),
-		fetchSlots: pagebudget.NewBudget(maxFetchCount, maxGroupFetchCount), streamSlots: pagebudget.NewBudget(maxConnections, maxGroupStreamCount),
+		fetchSlots: pagebudget.NewBudget(maxFetchCount, maxGroupFetchCount), streamSlots: pagebudget.NewBudget(maxStreamCount, maxGroupStreamCount),
 	}
 	g.metrics = g.buildMetrics()
 	g.mux = g.buildMux()

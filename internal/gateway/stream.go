@@ -39,7 +39,7 @@ func (e *exchange) openStream(contentType, keepAlive string) (*stream, error) {
 	account := &pagebudget.Account{Group: e.findWaitGroup(true), StartedAt: e.startedAt, Bytes: e.byteBudget, FetchSlots: e.fetchSlots}
 	slot := e.streamSlots.NewHolder(account, nil) // Nothing waits for this budget, so it evicts nothing.
 	if !slot.TryAcquire(1, 0) {
-		return nil, newProblem(codeOverloaded, "the open streams have reached the limit of %d", maxGroupStreamCount)
+		return nil, newProblem(codeOverloaded, "the open streams have reached the limit of %d in one collection, or of %d in all", maxGroupStreamCount, maxStreamCount)
 	}
 	writer := &deadlineWriter{response: e.writer, account: account}
 	account.Disconnect = writer.interruptWrites
