@@ -6,6 +6,7 @@ info:
     One client of a Cordon ledger. Every answer comes from a receipt that the gateway has verified.
     A query parameter is percent-encoded bytes, in which + is a space. An unknown, repeated or empty parameter is an error,
     but prefix and cursor may be empty. Amounts and positions are 64-bit integers, without a decimal point or an exponent.
+    A request that is not valid HTTP/1 gets an error status with plain text.
     Every text response is UTF-8, and every GET also answers HEAD.
     x-stream-content describes a response that the caller selects with Accept. It is not under content, where a
     generated client would get the union of a page and a line as its type.
@@ -22,6 +23,7 @@ paths:
         "200":
           description: The specification.
           content: {application/yaml: {}}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/collections:
     get:
@@ -31,6 +33,7 @@ paths:
         "200":
           description: The profile.
           content: {application/json: {schema: {$ref: "#/components/schemas/Profile"}}}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/collections/{collection}/transactions:
     post:
@@ -54,8 +57,9 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Applied"}
         "409": {$ref: "#/components/responses/Refused"}
-        "422": {$ref: "#/components/responses/Unknown"}
+        "422": {$ref: "#/components/responses/Unresolvable"}
         "504": {$ref: "#/components/responses/Unknown"}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
         default: {$ref: "#/components/responses/NotSent"}
   /v1/collections/{collection}/outcome:
     get:
@@ -68,6 +72,7 @@ paths:
         "200":
           description: The recorded executions. A read-only transaction is not recorded.
           content: {application/json: {schema: {$ref: "#/components/schemas/Executions"}}}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/collections/{collection}/record:
     get:
@@ -87,6 +92,7 @@ paths:
               description: The position of the record's last write, for require-unchanged-since.
               schema: {$ref: "#/components/schemas/Position"}
           content: {application/octet-stream: {}}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
         default: {$ref: "#/components/responses/Problem"}
     put:
       operationId: putRecord
@@ -102,8 +108,9 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Applied"}
         "409": {$ref: "#/components/responses/Refused"}
-        "422": {$ref: "#/components/responses/Unknown"}
+        "422": {$ref: "#/components/responses/Unresolvable"}
         "504": {$ref: "#/components/responses/Unknown"}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
         default: {$ref: "#/components/responses/NotSent"}
     delete:
       operationId: deleteRecord
@@ -116,8 +123,9 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Applied"}
         "409": {$ref: "#/components/responses/Refused"}
-        "422": {$ref: "#/components/responses/Unknown"}
+        "422": {$ref: "#/components/responses/Unresolvable"}
         "504": {$ref: "#/components/responses/Unknown"}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
         default: {$ref: "#/components/responses/NotSent"}
   /v1/collections/{collection}/values:
     get:
@@ -133,6 +141,7 @@ paths:
         "200":
           description: One value per key, in order.
           content: {application/json: {schema: {$ref: "#/components/schemas/Snapshot"}}}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/collections/{collection}/records:
     get:
@@ -156,6 +165,7 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/RecordPage"}}
           x-stream-content:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/Record"}}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/collections/{collection}/history:
     get:
@@ -176,6 +186,7 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/VersionPage"}}
           x-stream-content:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/Version"}}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: purgeRecord
@@ -189,8 +200,9 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Applied"}
         "409": {$ref: "#/components/responses/Refused"}
-        "422": {$ref: "#/components/responses/Unknown"}
+        "422": {$ref: "#/components/responses/Unresolvable"}
         "504": {$ref: "#/components/responses/Unknown"}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
         default: {$ref: "#/components/responses/NotSent"}
   /v1/collections/{collection}/changes:
     get:
@@ -209,6 +221,7 @@ paths:
         "200":
           description: The changes through position. The cursor is absent only once until is reached.
           content: {application/json: {schema: {$ref: "#/components/schemas/ChangePage"}}}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/collections/{collection}/feed:
     get:
@@ -230,6 +243,7 @@ paths:
             If Accept prefers text/event-stream, a 429 or 503 is sent as one problem event with the id of Last-Event-ID.
           content: {text/event-stream: {}}
         "204": {description: The feed has already reached until.}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/collections/{collection}/contracts:
     get:
@@ -241,6 +255,7 @@ paths:
         "200":
           description: The contracts, by name.
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Contract"}}}}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/collections/{collection}/contracts/{name}:
     get:
@@ -254,6 +269,7 @@ paths:
         "200":
           description: The contract.
           content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Contract"}], required: [source, source_digest]}}}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: retireContract
@@ -267,6 +283,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Approval"}}}
         "409": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
         default: {$ref: "#/components/responses/NotSent"}
   /v1/collections/{collection}/contracts/{name}/evaluations:
     post:
@@ -287,6 +304,7 @@ paths:
         "200":
           description: What the call would do, also if it would be refused.
           content: {application/json: {schema: {$ref: "#/components/schemas/Evaluation"}}}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/collections/{collection}/contracts/{name}/approval:
     put:
@@ -309,7 +327,43 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Approval"}}}
         "409": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
         default: {$ref: "#/components/responses/NotSent"}
+  /healthz:
+    get:
+      operationId: checkHealth
+      summary: Whether the process runs
+      security: []
+      responses:
+        "200":
+          description: The text ok.
+          content: {text/plain: {}}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
+        default: {$ref: "#/components/responses/Problem"}
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Whether a recent query got its receipt
+      security: []
+      responses:
+        "200":
+          description: The text ok.
+          content: {text/plain: {}}
+        "503":
+          description: The code of the query's problem.
+          content: {text/plain: {}}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: The gateway's metrics
+      responses:
+        "200":
+          description: The text format of Prometheus.
+          content: {text/plain: {}}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
+        default: {$ref: "#/components/responses/Problem"}
 components:
   securitySchemes:
     bearer: {type: http, scheme: bearer, description: The content of a token file or an OpenID Connect JWT.}
@@ -350,19 +404,27 @@ components:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem", required: [outcome], properties: {outcome: {required: [id], properties: {status: {enum: [refused, applied]}}}}}
     Unknown:
-      description: It may have applied, and may still. After 504, repeat the request to find out. After 422, repeating it does not help.
-        With receipt_pruned, it has executed once, and the retention has deleted its result. Otherwise query the outcome.
+      description: It may have applied, and may still. Repeat the request to find out.
         With message_pending, it applied, and repeating the request completes the delivery of its messages.
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem", required: [outcome], properties: {outcome: {properties: {status: {enum: [unknown, applied]}}}}}
+    Unresolvable:
+      description: Repeating the request does not help. With the outcome unknown, it may have applied, so query its outcome.
+        With receipt_pruned, it has executed once, and the retention has deleted its result.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem", required: [outcome], properties: {outcome: {properties: {status: {enum: [unknown, not_sent]}}}}}
+    HeadersTooLarge:
+      description: The URL and the headers exceed 64 KiB. Nothing was sent to the ledger.
+      content: {text/plain: {}}
     NotSent:
-      description: 400, 401, 403, 404, 413, 422, 429, 500 or 503. Repeat it only after 429 or 503, or after a correction. An earlier attempt with its key may have applied.
+      description: 400, 401, 403, 404, 405, 413, 422, 429, 500 or 503. Repeat it only after 429 or 503, or after a correction. An earlier attempt with its key may have applied.
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem", properties: {outcome: {properties: {status: {enum: [not_sent, unknown]}}}}}
     Problem:
-      description: 400, 401, 403, 404, 413, 422, 429, 500 or 503.
+      description: 400, 401, 403, 404, 405, 413, 422, 429, 500 or 503.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
   schemas:
     Position: {type: integer, format: int64, minimum: 0}
@@ -435,7 +497,7 @@ components:
         channel: {type: string}
         name: {type: string}
         id: {type: string}
-        status: {type: string, enum: [accepted, rejected, pending, sent], description: "With sent, the caller has no access to the destination, and a relay delivers it."}
+        status: {type: string, enum: [accepted, rejected, settled, pending, sent], description: "With sent, the caller has no access to the destination, and a relay delivers it. With settled, it is final, and the verdict is no longer known."}
         reason: {type: string, description: Why the destination's contract rejected it.}
         waiting_for: {$ref: "#/components/schemas/Names", description: The other signers whose relays it needs next.}
     Evaluation:
@@ -565,6 +627,7 @@ components:
         installed_at: {type: string, format: date-time}
         functions: {$ref: "#/components/schemas/Names"}
         protected_prefixes: {$ref: "#/components/schemas/Names"}
+        purgeable_prefixes: {$ref: "#/components/schemas/Names"}
         proposals: {type: array, items: {$ref: "#/components/schemas/Proposal"}}
         source: {type: string}
         source_digest: {type: string}

@@ -30,6 +30,9 @@ func TestRoutesMatchTheSpecification(t *testing.T) {
 	require.NoError(t, yaml.Unmarshal(specification, &parsed))
 	var specified, served []string
 	for pattern, operations := range parsed.Paths {
+		if !strings.HasPrefix(pattern, "/v1/") {
+			continue // TestAnswersOutsideTheRoutesConform has the probes and the metrics.
+		}
 		for method, operation := range operations {
 			var names []string
 			undeclared := pattern
