@@ -29,7 +29,7 @@ func (c clockReading) estimateTime(now time.Time) time.Time {
 }
 
 // observeClocks selects the (f+1)th earliest clock. It is no earlier than an honest one, and among 2f+1 reports no later either.
-// If 2f+1 recent reports have too few clocks, the others are from v0.3.0, and nothing could correct an earlier reading.
+// If 2f+1 recent reports have too few clocks, the other orderers lack the collection, and nothing could correct an earlier reading.
 func (t *route) observeClocks(reports []keyReport) {
 	now, readings, recentCount := time.Now(), make([]clockReading, 0, len(reports)), 0
 	for _, report := range reports {

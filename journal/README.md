@@ -122,6 +122,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [Signed updates, pushed by operator hosts](pushed-updates.md)
 - [Steps that the company directory refuses](step-order.md)
 - [Upgrading one node at a time](rolling-upgrade.md)
+- [Freezing a format, and dropping old peers](frozen-formats.md)
 - [One format change, as a key rotation](format-change.md). From format 2 on, it is **superseded** by [Upgrading one node at a time](rolling-upgrade.md).
 - [Backups that restore a cluster or a site](disaster-recovery.md)
 - [Closing a collection and removing a member](membership.md)

@@ -87,7 +87,7 @@ interval lasts 10 s, which limits how often the route changes.
 
 ## Deferred writes, and a comparison with v0.2.0
 
-`experiments/blockcost/deferred-writes.patch` lets an orderer's streamed batches and acknowledgements wait up to 5 ms for the next write on a busy link. These are
+`experiments/blockcost/deferred-writes.patch`, against 36e10b26, lets an orderer's streamed batches and acknowledgements wait up to 5 ms for the next write on a busy link. These are
 alternating runs of `smoke` on 32 cores, with passing histories. The host withheld 8 to 12 cores, so every figure is worse than above.
 
 | Version | Local p50, ms | Local p99, ms | CPU per block, ms | Cluster blocks/s | Node cores |

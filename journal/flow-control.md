@@ -10,7 +10,7 @@ The pacer and the block budget count only the latency beyond `timing.MaxUsualRel
 ## Options
 
 1. **The last second's answers, per origin.** A prototype on separate machines cut the p99 at 200,000 tx/s from 4.0 to 1.1 s, but lost 23% of one cluster's load when its ordering took 250 to 1,000 ms. Such a window shrinks whenever the whole latency nears its period, and is empty at the origin to which clients fail over.
-2. **An age limit above the latency's floor.** `experiments/flowcontrol/age-limit.patch` admits while the oldest block is younger than 250 ms plus the lowest latency of the last 10 to 20 s. It keeps the same queue.
+2. **An age limit above the latency's floor.** `experiments/flowcontrol/age-limit.patch`, against c9f676fe, admits while the oldest block is younger than 250 ms plus the lowest latency of the last 10 to 20 s. It keeps the same queue.
 3. **A credit window per cluster, which probes the rate.** Chosen.
 
 `go test ./internal/orderer/flowcontrol -v -run 'Faults|Opens|Overload'` runs the real queues of four origins against modelled ordering and executors, in virtual time.

@@ -60,3 +60,15 @@ arrive singly; their sizes were not counted. The gateway's profile is flat: `net
 a page's chunks in parallel. On the idle machine a paged scan then took 1.15 to 1.16 times the SDK's iterator. The earlier 2.3 is from
 the busy machine, and neither change was timed alone. `BenchmarkEncodePage -cpu 1,32` showed only 7% to 12% between its
 two rows, so the parallel encoding has not proved its worth.
+
+## Idle and slow callers
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With 4,096 idle connections, `/healthz` waited for up to 2 minutes | Idle connections counted against the limit | A new connection replaces the one that has been idle longest. It must have been idle for 1 s, or busy callers would lose a race with the closure. Streams leave 256 connections free |
+| Python's `http.client` got a reset instead of 413 | It reads only after its upload, and the server closed the connection with unread data | The gateway answers at once, and then discards the body within the limits for any body |
+| A reader at the required rate could miss its 30 s | Linux wakes a blocked writer only once a third of the send buffer is free | `TCP_NOTSENT_LOWAT` of one chunk |
+
+A lingering close of every connection was the first idea for the reset. It would have held each evicted idle connection for another 10 s.
+
+The tests validated only the answers that they happened to cause. A check of every document type, code and failure against the description found the message status `settled`, `purgeable_prefixes`, and 422 with `not_sent`. The description also lacked 431, the probes and the metrics.

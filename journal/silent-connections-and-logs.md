@@ -22,3 +22,10 @@ A node wrote its log on the event loop. With a full pipe it stopped at its next 
 ended it with SIGPIPE. `O_NONBLOCK` was rejected on paper: it changes the pipe for every process that shares it, tears lines, and does
 nothing for a file on a hung disk. A bounded queue with one writer serves nodes and gateways. The cost is that SIGKILL or a panic
 can lose the lines that are still queued.
+
+## Renewed profiles and a silent database
+
+A relay opened its profile once and retried every error, so goods stayed in transit after the expiry. It now loads a replaced file, and so does a mirror. Exiting at the expiry was the alternative, but it needs a supervisor, and misses a profile that gains a collection.
+
+A mirror waited for ever for a PostgreSQL server that had stopped. A timeout for each statement was rejected: a lock or the migration of a large table can take minutes, and the mirror would never get past it. A second connection pings the server instead.
+It does not notice one stopped server process beside a responsive one.

@@ -6,7 +6,7 @@
 //	go test ./experiments/signatures -run '^$' -bench .
 //
 // executors.patch moves the verification to the executors, and run.sh measures one cluster of either build.
-// The patch applies to the commit that last changed it:
+// The patch applies to commit b8a14455:
 //
 //	git apply experiments/signatures/executors.patch
 //	go build ./cmd/cordon && experiments/signatures/run.sh ./cordon

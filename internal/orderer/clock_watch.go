@@ -45,7 +45,7 @@ func (w *clockWatch) sendRequest(peer ledger.NodeID) {
 	if w.timer == nil || len(o.logs) == 0 || !slices.Contains(o.clusterPeers, peer) {
 		return
 	}
-	// An orderer of v0.3.0 answers only for a log in which it votes.
+	// A voter of the log uses the answer too.
 	log := o.logs[max(slices.IndexFunc(o.logs, func(l *collectionLog) bool { return l.voter != nil }), 0)]
 	log.send(buildClockRequest(o.env), peer)
 }
