@@ -139,6 +139,9 @@ func (c *Client) Close() error {
 // GetCompany returns the name of the client's company.
 func (c *Client) GetCompany() string { return c.engine.company.Name }
 
+// GetShardCount returns the number of shards of every collection.
+func (c *Client) GetShardCount() int { return c.engine.directory.ShardCount }
+
 // ListCollections returns the sorted names of the collections that the profile knows, or in which a user has a prefix.
 func (c *Client) ListCollections() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.engine.collections)), func(name string) bool { return !c.canSee(c.engine.collections[name]) })

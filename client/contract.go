@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"pinegate.example/cordon/internal/contract"
@@ -120,11 +121,11 @@ type Approval struct {
 	WaitingFor []string
 }
 
-// RefusedError is an approval that the ledger refused.
+// RefusedError is a refused transaction of an approval, a load or a file.
 type RefusedError struct{ Receipt *Receipt }
 
 func (e *RefusedError) Error() string {
-	return fmt.Sprintf("refused %s: %s: %s", e.Receipt.ID, e.Receipt.Reason, e.Receipt.Message)
+	return strings.TrimSuffix(fmt.Sprintf("refused %s: %s: %s", e.Receipt.ID, e.Receipt.Reason, e.Receipt.Message), ": ")
 }
 
 // ApproveContract approves c.Source as the contract c.Name on behalf of the client's company,

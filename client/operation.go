@@ -48,6 +48,7 @@ func Delete(key string) Operation { return Operation{kind: kindDelete, key: key}
 // Purge is Delete that also erases every earlier version of key. Queries stop returning
 // those at once, and the nodes delete them once the retention has passed. It needs the role purger and the members' approval.
 // A protected key must be under its contract's PURGEABLE_PREFIXES. No later operation of the transaction may write key.
+// For a file, use attachment.Purge, which also erases its chunks.
 func Purge(key string) Operation { return Operation{kind: kindPurge, key: key} }
 
 // Add adds amount to the decimal 64-bit integer under key, which is zero if

@@ -14,7 +14,7 @@ func newExportCommand() *cobra.Command {
 	}
 	options := configureQueryCommand(command, 2, (*clientcli.QueryCommand).Export)
 	_ = command.Flags().MarkHidden("json") // The flag exists, and the file is always JSON.
-	addViaFlag(command, options)
+	addViaFlag(command, &options.Options)
 	addAtFlag(command, &options.At)
 	return command
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"os"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -22,11 +21,10 @@ func newImportCommand() *cobra.Command {
 	const summary = "Load CSV or JSON Lines files as the records with which a new collection starts"
 	command = newDirectoryCommand("import COLLECTION FILE...", summary, func(directory *company.Directory) (string, error) {
 		collection := command.Flags().Arg(0)
-		if files.Paths = command.Flags().Args()[1:]; files.Format != "" && files.Format != "csv" && files.Format != "jsonl" {
-			return "", fmt.Errorf("--format %q is not csv or jsonl", files.Format)
-		}
-		progress := &importProgress{display: console.NewProgressDisplay(command.ErrOrStderr()), files: &files}
-		if err := errors.Join(replaceCollections(directory, specPath), progress.measureFiles()); err != nil {
+		files.Paths = command.Flags().Args()[1:]
+		totalBytes, err := files.MeasureFiles()
+		progress := &importProgress{display: console.NewProgressDisplay(command.ErrOrStderr()), files: &files, totalBytes: totalBytes}
+		if err := errors.Join(replaceCollections(directory, specPath), err); err != nil {
 			return "", err
 		}
 		recordCount, digest, err := directory.ImportRecords(command.Context(), collection, files.GetSource(), progress)
@@ -44,8 +42,14 @@ func newImportCommand() *cobra.Command {
 	})
 	command.Args = cobra.MinimumNArgs(2)
 	command.Example = "  cordon import maker+supplier lots.csv --dir company --config consortium.yaml --key 'Lot number' --prefix lot/"
+	command.Flags().StringVar(&specPath, "config", "", "consortium `file` that has the new collection")
+	addInputFlags(command, &files.Options)
+	return command
+}
+
+// addInputFlags adds the flags that say how rows become records.
+func addInputFlags(command *cobra.Command, files *importer.Options) {
 	flags := command.Flags()
-	flags.StringVar(&specPath, "config", "", "consortium `file` that has the new collection")
 	flags.StringArrayVar(&files.KeyColumns, "key", nil, "the `column` of the key; repeat it to join several with / (default: key)")
 	flags.StringVar(&files.KeyPrefix, "prefix", "", "`text` to put before every key")
 	flags.StringVar(&files.ValueColumn, "value", "", "the `column` of the value (default: value if there is no other, else the row as a JSON object)")
@@ -54,7 +58,6 @@ func newImportCommand() *cobra.Command {
 	flags.IntVar(&files.HeaderLine, "header-line", 0, "the line `number` of the header in each CSV file (default: detected)")
 	flags.StringArrayVar(&files.SkipLines, "skip-lines", nil, "skip the CSV rows on the lines `[FILE:]FIRST[-LAST]`; repeatable")
 	flags.StringArrayVar(&files.RecordLines, "record-lines", nil, "import the CSV rows on the lines `[FILE:]FIRST[-LAST]` as records; repeatable")
-	return command
 }
 
 // importProgress is a genesis.Progress that shows the bytes read, since the number of records is unknown.
@@ -63,17 +66,6 @@ type importProgress struct {
 	display    *console.ProgressDisplay
 	files      *importer.Files
 	totalBytes int64
-}
-
-func (p *importProgress) measureFiles() error {
-	for _, path := range p.files.Paths {
-		info, err := os.Stat(path)
-		if err != nil {
-			return err
-		}
-		p.totalBytes += info.Size()
-	}
-	return nil
 }
 
 func (p *importProgress) AddRead(int64) {

@@ -56,7 +56,7 @@ func newRootCommand() *cobra.Command {
 		root.AddCommand(commands...)
 	}
 	addSection("On one machine", newDemoCommand(), newDevCommand(), newBenchCommand())
-	transactionCommands := handleInterrupts(append(newTransactionCommands(), newContractCommand(), newChannelCommand(), newRetentionCommand(), newReceiptCommand())...)
+	transactionCommands := handleInterrupts(append(newTransactionCommands(), newContractCommand(), newLoadCommand(), newFileCommand(), newChannelCommand(), newRetentionCommand(), newReceiptCommand())...)
 	addSection("Transactions", append(transactionCommands, newGatewayCommand(), newRelayCommand())...)
 	addSection("Queries", handleInterrupts(append(newQueryCommands(), newExportCommand(), newMirrorCommand())...)...)
 	addSection("Provisioning", newCompanyCommand(), newCollectionCommand(), newImportCommand(), newClientCommand(), newOperatorCommand())

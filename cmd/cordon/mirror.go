@@ -21,7 +21,7 @@ func newMirrorCommand() *cobra.Command {
 	options := configureQueryCommand(command, 2, func(query *clientcli.QueryCommand, ctx context.Context, location string) error {
 		return query.RunMirror(ctx, location, *prefix, *from)
 	})
-	addViaFlag(command, options)
+	addViaFlag(command, &options.Options)
 	command.Flags().StringVar(&options.At, "until", "", "stop at `position`, or at a transaction ID")
 	return command
 }

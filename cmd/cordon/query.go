@@ -36,9 +36,9 @@ func configureQueryCommand(command *cobra.Command, minArgumentCount int, printAn
 	return options
 }
 
-func addViaFlag(command *cobra.Command, options *clientcli.QueryOptions) {
+func addViaFlag(command *cobra.Command, options *clientcli.Options) {
 	command.Flags().StringVar(&options.Via, "via", "", "run in `collection`, which depends on COLLECTION, so that partners do not see the query")
-	addAllowStaleFlag(command, &options.Options)
+	addAllowStaleFlag(command, options)
 }
 
 func addAtFlag(command *cobra.Command, target *string) {
@@ -46,7 +46,7 @@ func addAtFlag(command *cobra.Command, target *string) {
 }
 
 func addListingFlags(command *cobra.Command, options *clientcli.QueryOptions) {
-	addViaFlag(command, options)
+	addViaFlag(command, &options.Options)
 	command.Flags().IntVar(&options.Limit, "limit", 0, "stop after `count` entries (default: no limit)")
 }
 

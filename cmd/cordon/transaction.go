@@ -90,7 +90,7 @@ func newPurgeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "purge COLLECTION KEY...",
 		Short: "Delete records and erase their history",
-		Long: "Delete records, also those of a contract, and hide all their versions at once. This cannot be undone.\n" +
+		Long: "Delete records or files, also those of a contract, and hide all their versions at once. This cannot be undone.\n" +
 			"The nodes delete the bytes once the collection's retention has passed the printed position.\n" +
 			"The profile needs the role purger, and its company the members' approval from \"cordon collection retain\".",
 		Example: "  cordon purge hospital patient/17 --profile privacy-officer.json",

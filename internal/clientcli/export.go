@@ -46,7 +46,7 @@ func (q *QueryCommand) Export(ctx context.Context, path string) error {
 
 // WriteExport replaces the file at path with the records of scanRecords, which returns their position.
 func WriteExport(stdout io.Writer, collection, path string, scanRecords func(writeRecord func(key, value []byte) error) (uint64, error)) error {
-	targetPath, err := resolveExportPath(path)
+	targetPath, err := resolveOutputPath(path, `to stream records, use "cordon scan --json"`)
 	if err != nil {
 		return err
 	}
@@ -71,8 +71,8 @@ func WriteExport(stdout io.Writer, collection, path string, scanRecords func(wri
 	return err
 }
 
-// resolveExportPath follows symbolic links. It rejects a pipe or a device, which the rename would replace.
-func resolveExportPath(path string) (string, error) {
+// resolveOutputPath follows symbolic links. It rejects a pipe or a device, which the rename would replace, with advice.
+func resolveOutputPath(path, advice string) (string, error) {
 	if durable.IsAbsent(path) {
 		return path, nil
 	}
@@ -81,12 +81,12 @@ func resolveExportPath(path string) (string, error) {
 		return "", fmt.Errorf("resolve the output path: %w", err)
 	}
 	if !info.Mode().IsRegular() {
-		return "", fmt.Errorf(`%s is not a regular file; to stream records, use "cordon scan --json"`, path)
+		return "", fmt.Errorf("%s is not a regular file; %s", path, advice)
 	}
 	// /dev/stdout resolves to the file to which output is redirected, such as a log that is opened for appending.
 	for _, stream := range []*os.File{os.Stdout, os.Stderr} {
 		if streamInfo, err := stream.Stat(); err == nil && os.SameFile(info, streamInfo) {
-			return "", fmt.Errorf(`%s is standard output or standard error; to stream records, use "cordon scan --json"`, path)
+			return "", fmt.Errorf("%s is standard output or standard error; %s", path, advice)
 		}
 	}
 	return filepath.EvalSymlinks(path)

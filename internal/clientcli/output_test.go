@@ -35,7 +35,7 @@ func TestExportPathFollowsLinksAndRejectsSpecialFiles(t *testing.T) {
 	for path, expected := range map[string]string{
 		"file": "file", "absent": "absent", "file-link": "file", "pipe": "", "pipe-link": "", "absent-link": "",
 	} {
-		if resolved, err := resolveExportPath(path); resolved != expected || (err != nil) != (expected == "") {
+		if resolved, err := resolveOutputPath(path, "advice"); resolved != expected || (err != nil) != (expected == "") {
 			t.Errorf("%s resolves to %q with the error %v, expected %q", path, resolved, err, expected)
 		}
 	}
@@ -48,7 +48,7 @@ func TestExportPathRejectsRedirectedOutput(t *testing.T) {
 	require.NoError(t, os.Symlink("log", "stdout"))
 	original := os.Stdout
 	os.Stdout = log
-	resolved, err := resolveExportPath("stdout")
+	resolved, err := resolveOutputPath("stdout", "advice")
 	os.Stdout = original
 	if err == nil {
 		t.Errorf("a link to standard output resolves to %q, expected an error", resolved)

@@ -142,6 +142,7 @@ func RunTransaction(ctx context.Context, stdout, stderr io.Writer, options Optio
 	if err != nil {
 		return err
 	}
+	commandContext := ctx
 	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
 	defer cancel()
 	var result client.Result
@@ -159,6 +160,11 @@ func RunTransaction(ctx context.Context, stdout, stderr io.Writer, options Optio
 		outcome.Messages, deliveryErr = ledger.DeliverMessages(ctx, result.Receipt)
 		outcomeErr = explainMessages(result.Receipt, outcome.Messages, deliveryErr)
 	}
+	if outcome.Status == client.StatusApplied {
+		var purgeErr error
+		outcome.FilesPurgedAt, purgeErr = clientjson.PurgeFiles(commandContext, ledger, result.Receipt, operations, options.Timeout)
+		outcomeErr = errors.Join(outcomeErr, explainTransferError(purgeErr, transaction.IdempotencyKey))
+	}
 	switch {
 	case options.IsJSON:
 		err = clientjson.WriteLine(stdout, outcome)
@@ -166,6 +172,9 @@ func RunTransaction(ctx context.Context, stdout, stderr io.Writer, options Optio
 		err = printRaw(stdout, result.Receipt.Values, result.Receipt.ID.String())
 	case outcomeErr == nil:
 		err = printText(stdout, stderr, result.Receipt, operations)
+		if outcome.FilesPurgedAt > 0 {
+			fmt.Fprintf(stderr, "purged the chunks of files through %s:%d\n", collection, outcome.FilesPurgedAt)
+		}
 		for _, message := range outcome.Messages {
 			fmt.Fprintln(stderr, "message", formatText(message.Channel), formatText(message.Name), message.Status)
 		}

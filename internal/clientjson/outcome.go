@@ -20,7 +20,9 @@ type Outcome struct {
 	Values         []Value           `json:"values,omitempty"`
 	Events         []client.Event    `json:"events,omitempty"`
 	Messages       []client.Message  `json:"messages,omitempty"`
-	IdempotencyKey string            `json:"idempotency_key"`
+	// FilesPurgedAt is the last position at which the chunks of a purged file were purged.
+	FilesPurgedAt  uint64 `json:"files_purged_at,omitempty"`
+	IdempotencyKey string `json:"idempotency_key"`
 }
 
 // ConvertResult returns the JSON form of result.

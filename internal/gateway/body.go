@@ -25,17 +25,25 @@ const (
 	bodyChunkTimeout = 10 * time.Second
 )
 
-// readBody sets e.body.
-func (e *exchange) readBody(maxBytes int64) error {
-	header, lengthBound := e.request.Header, e.request.ContentLength
-	switch {
-	case lengthBound == 0:
-		return nil
-	case lengthBound > maxBytes:
+// checkBodyHeaders rejects a body before any of it is read.
+func (e *exchange) checkBodyHeaders(maxBytes int64) error {
+	switch header := e.request.Header; {
+	case e.request.ContentLength == 0:
+	case e.request.ContentLength > maxBytes:
 		return newBodyTooLargeProblem(maxBytes)
 	case header.Get("Content-Encoding") != "" || strings.HasPrefix(header.Get("Content-Type"), "multipart/"):
 		return newProblem(codeInvalidRequest, "the body must be the content itself, without a Content-Encoding or a multipart envelope")
-	case lengthBound < 0:
+	}
+	return nil
+}
+
+// readBody sets e.body.
+func (e *exchange) readBody(maxBytes int64) error {
+	lengthBound := e.request.ContentLength
+	if err := e.checkBodyHeaders(maxBytes); err != nil || lengthBound == 0 {
+		return err
+	}
+	if lengthBound < 0 {
 		lengthBound = maxBytes
 	}
 	input, requestDeadline := http.MaxBytesReader(e.writer, e.request.Body, lengthBound), time.Now().Add(requestTimeout)
@@ -129,7 +137,7 @@ func convertReadError(err error, maxBytes int64) error {
 		return newBodyTooLargeProblem(maxBytes)
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return newProblem(codeInvalidRequest, "the body is incomplete: each %d bytes must arrive within %s, and all within %s",
+		return newProblem(codeInvalidRequest, "the body is incomplete: each %d bytes must arrive within %s, and all but a file or a load within %s",
 			bodyChunkBytes, bodyChunkTimeout, requestTimeout)
 	}
 	return newProblem(codeInvalidRequest, "the body is incomplete: %v", err)

@@ -20,8 +20,10 @@ import (
 	"time"
 
 	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/client/attachment"
 	"pinegate.example/cordon/internal/clientjson"
 	"pinegate.example/cordon/internal/gateway/openapitest"
+	"pinegate.example/cordon/internal/importer"
 	"pinegate.example/cordon/internal/require"
 )
 
@@ -110,6 +112,8 @@ func TestSpecificationHasEveryPropertyOfEveryDocument(t *testing.T) {
 	for schema, document := range map[string]any{
 		"Problem":      buildFilled(func(p *problem) { p.Code = codeRefused.name }),
 		"Evaluation":   buildFilled(func(e *clientjson.Evaluation) { e.Status, e.HasReceipt = "would_apply", false }),
+		"File":         buildFilled[attachment.Info](),
+		"Load":         buildFilled[importer.LoadReport](),
 		"Snapshot":     buildFilled[clientjson.Snapshot](),
 		"RecordPage":   buildFilled[pageResponse[clientjson.Record]](),
 		"VersionPage":  buildFilled[pageResponse[clientjson.Version]](),

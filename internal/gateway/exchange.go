@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/internal/clientjson"
 	"pinegate.example/cordon/internal/pagebudget"
 )
 
@@ -28,6 +29,10 @@ type exchange struct {
 	collection string
 	parameters url.Values
 	body       []byte
+	// streamedBody replaces body for a transfer.
+	streamedBody *streamedBody
+	// decodedOperations is set for a transaction that may have purges.
+	decodedOperations []clientjson.Operation
 	// Each of these is nil until the request needs it. heldBytes covers the body and the result.
 	account              *pagebudget.Account
 	heldBytes, fetchSlot *pagebudget.Holder
@@ -62,12 +67,19 @@ func (e *exchange) runRoute(route *route) error {
 		return newProblem(codeInvalidRequest,
 			"a PUT needs a Content-Length, or HTTP/1.1 and a chunked body; for an empty body, send Content-Length: 0")
 	}
+	if route.isTransfer() {
+		return e.runTransfer(route)
+	}
 	if err := e.readBody(route.maxBodyBytes); err != nil {
 		return err
 	}
 	var cancel context.CancelFunc
 	e.ctx, cancel = context.WithTimeout(e.ctx, e.timeout)
 	defer cancel()
+	return e.runHandler(route)
+}
+
+func (e *exchange) runHandler(route *route) error {
 	// Package http does not extend a deadline that has passed, so none is set during the wait for the ledger.
 	_ = http.NewResponseController(e.writer).SetWriteDeadline(time.Time{})
 	// The server writes an unsent header and a stream's last chunk after the handler has returned.

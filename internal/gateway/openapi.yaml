@@ -127,6 +127,95 @@ paths:
         "504": {$ref: "#/components/responses/Unknown"}
         "431": {$ref: "#/components/responses/HeadersTooLarge"}
         default: {$ref: "#/components/responses/NotSent"}
+  /v1/collections/{collection}/file:
+    get:
+      operationId: getFile
+      summary: The content of a file
+      parameters:
+        - $ref: "#/components/parameters/collection"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/via"
+        - $ref: "#/components/parameters/allowStale"
+      responses:
+        "200":
+          description: The content. If it fails verification, the connection breaks before Content-Length. An absent file is 404 with the code record_absent.
+          headers:
+            Cordon-Record-Position:
+              description: The position at which the file was stored.
+              schema: {$ref: "#/components/schemas/Position"}
+            Cordon-File-Sha256:
+              description: The SHA-256 of the content, in hexadecimal.
+              schema: {type: string}
+          content: {application/octet-stream: {}}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putFile
+      summary: Store the body as a file, in place of an earlier one
+      parameters:
+        - $ref: "#/components/parameters/collection"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        description: At most 1 GiB.
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: The file is stored.
+          content: {application/json: {schema: {$ref: "#/components/schemas/File"}}}
+        "409": {$ref: "#/components/responses/Refused"}
+        "422": {$ref: "#/components/responses/Unresolvable"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
+        default: {$ref: "#/components/responses/NotSent"}
+    delete:
+      operationId: deleteFile
+      summary: Delete a file, if it exists
+      parameters:
+        - $ref: "#/components/parameters/collection"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200":
+          description: The position of the deletion.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [position], properties: {position: {$ref: "#/components/schemas/Position"}}}
+        "409": {$ref: "#/components/responses/Refused"}
+        "422": {$ref: "#/components/responses/Unresolvable"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
+        default: {$ref: "#/components/responses/NotSent"}
+  /v1/collections/{collection}/loads:
+    post:
+      operationId: loadRecords
+      summary: Write the records of a CSV or JSON Lines file, in many transactions
+      description: The parameters are the flags of "cordon load". An invalid body writes nothing. After 409, 422 or 504, some records may be written.
+      parameters:
+        - $ref: "#/components/parameters/collection"
+        - {name: Idempotency-Key, in: header, description: Required unless check is true. A repeated request resumes the load., schema: {type: string, maxLength: 66}}
+        - {name: key, in: query, description: "The columns of the key, which are joined with a slash.", schema: {type: array, items: {type: string}}}
+        - {name: prefix, in: query, description: Text to put before every key., schema: {type: string}}
+        - {name: value, in: query, description: The column of the value., schema: {type: string}}
+        - {name: format, in: query, required: true, schema: {type: string, enum: [csv, jsonl]}}
+        - {name: encoding, in: query, schema: {type: string}}
+        - {name: header_line, in: query, schema: {type: integer, minimum: 1}}
+        - {name: skip_lines, in: query, description: "Lines of CSV rows to skip, such as 4 or 7-9.", schema: {type: array, items: {type: string}}}
+        - {name: record_lines, in: query, description: Lines of CSV rows that are records., schema: {type: array, items: {type: string}}}
+        - {name: check, in: query, description: Only validate the body., schema: {type: boolean}}
+      requestBody:
+        description: At most 1 GiB.
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: Every record is written or, with check, valid.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Load"}}}
+        "409": {$ref: "#/components/responses/Refused"}
+        "422": {$ref: "#/components/responses/Unresolvable"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        "431": {$ref: "#/components/responses/HeadersTooLarge"}
+        default: {$ref: "#/components/responses/NotSent"}
   /v1/collections/{collection}/values:
     get:
       operationId: getValues
@@ -441,7 +530,7 @@ components:
         code:
           type: string
           enum: [invalid_request, not_a_dependency, position_not_reached, position_lost, history_pruned, unauthenticated, browser_request, wrong_host, no_credential,
-            unknown_path, unknown_collection, unknown_contract, record_absent, wrong_method, refused, body_too_large, overloaded,
+            unknown_path, unknown_collection, unknown_contract, record_absent, file_damaged, wrong_method, refused, body_too_large, overloaded,
             unavailable, unknown_outcome, key_used_before_upgrade, receipt_pruned, dependency_closed, unresolvable, message_rejected, message_pending, misconfigured]
         detail: {type: string}
         outcome: {$ref: "#/components/schemas/Outcome"}
@@ -486,6 +575,7 @@ components:
         values: {type: array, items: {$ref: "#/components/schemas/Value"}, description: "What the operations returned, in order. A call's value is JSON text."}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         messages: {type: array, items: {$ref: "#/components/schemas/Message"}, description: What the calls sent to other collections.}
+        files_purged_at: {$ref: "#/components/schemas/Position", description: "If a purged key was that of a file, the last position at which its chunks were purged."}
         idempotency_key: {type: string, description: "Empty for an approval, and may be for an invalid request."}
         receipt: {type: object, additionalProperties: true, description: "With disclose, the file that `cordon receipt verify` checks."}
     Message:
@@ -525,6 +615,23 @@ components:
             properties: {channel: {type: string}, name: {type: string}, data: {}}
         output: {type: array, items: {type: string}, description: The texts of print.}
         steps: {type: integer}
+    File:
+      type: object
+      additionalProperties: false
+      required: [size, sha256, position]
+      properties:
+        size: {type: integer, format: int64}
+        sha256: {type: string}
+        position: {$ref: "#/components/schemas/Position"}
+    Load:
+      type: object
+      additionalProperties: false
+      required: [records, written]
+      properties:
+        records: {type: integer}
+        written: {type: boolean}
+        position: {$ref: "#/components/schemas/Position", description: That of the last write.}
+        skipped_rows: {type: array, items: {type: string}}
     Executions:
       type: object
       additionalProperties: false

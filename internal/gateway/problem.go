@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/client/attachment"
 	"pinegate.example/cordon/internal/clientjson"
 )
 
@@ -39,6 +40,7 @@ var (
 	codeReceiptPruned        = problemCode{"receipt_pruned", http.StatusUnprocessableEntity}
 	codeDependencyClosed     = problemCode{"dependency_closed", http.StatusUnprocessableEntity}
 	codeUnresolvable         = problemCode{"unresolvable", http.StatusUnprocessableEntity}
+	codeFileDamaged          = problemCode{"file_damaged", http.StatusUnprocessableEntity}
 	codeOverloaded           = problemCode{"overloaded", http.StatusTooManyRequests}
 	codeMisconfigured        = problemCode{"misconfigured", http.StatusInternalServerError}
 	codeUnavailable          = problemCode{"unavailable", http.StatusServiceUnavailable}
@@ -80,6 +82,8 @@ var causeCodes = []struct {
 	{client.ErrPositionNotReached, codePositionNotReached},
 	{client.ErrHistoryPruned, codeHistoryPruned},
 	{client.ErrPositionLost, codePositionLost},
+	{attachment.ErrNotFound, codeRecordAbsent},
+	{attachment.ErrDamaged, codeFileDamaged},
 	{client.ErrQueueFull, codeOverloaded},
 	{client.ErrInvalid, codeInvalidRequest},
 	{client.ErrInvalidQuery, codeInvalidRequest},

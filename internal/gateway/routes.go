@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"pinegate.example/cordon/client/attachment"
 	"pinegate.example/cordon/internal/clientjson"
 	"pinegate.example/cordon/internal/contract/script"
 	"pinegate.example/cordon/internal/ledger"
@@ -40,6 +41,10 @@ var routes = []route{
 	{http.MethodGet, collectionPath + "/record", []string{"key", "at", "via", "allow_stale"}, 0, (*exchange).getRecord},
 	{http.MethodPut, collectionPath + "/record", []string{"key", "disclose"}, ledger.MaxValueBytes, (*exchange).putRecord},
 	{http.MethodDelete, collectionPath + "/record", []string{"key", "disclose"}, 0, (*exchange).deleteRecord},
+	{http.MethodGet, filePath, []string{"key", "at", "via", "allow_stale"}, 0, (*exchange).getFile},
+	{http.MethodPut, filePath, []string{"key"}, attachment.MaxBytes, (*exchange).putFile},
+	{http.MethodDelete, filePath, []string{"key"}, 0, (*exchange).deleteFile},
+	{http.MethodPost, loadsPath, loadParameters, maxLoadBytes, (*exchange).postLoad},
 	{http.MethodGet, collectionPath + "/values", []string{"key...", "at", "via", "allow_stale"}, 0, (*exchange).getValues},
 	{http.MethodGet, collectionPath + "/records", []string{"prefix", "start", "end", "reverse", "at", "via", "allow_stale", "limit", "cursor"}, 0, (*exchange).scanRecords},
 	{http.MethodGet, collectionPath + "/history", []string{"key", "at", "via", "allow_stale", "limit", "cursor"}, 0, (*exchange).getHistory},

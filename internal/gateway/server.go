@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"pinegate.example/cordon/internal/boundedfile"
 	"pinegate.example/cordon/internal/logqueue"
 	"pinegate.example/cordon/internal/pagebudget"
@@ -71,6 +73,7 @@ type gateway struct {
 	// stopping ends when the shutdown begins.
 	stopping                            context.Context
 	byteBudget, fetchSlots, streamSlots *pagebudget.Budget
+	transferSlots                       *semaphore.Weighted
 }
 
 // Run serves until ctx ends, and then finishes the requests in progress. It prints its URL once it listens.
@@ -149,6 +152,7 @@ func newGateway(stopping context.Context, timeout time.Duration) *gateway {
 	g := &gateway{
 		timeout: timeout, stopping: stopping, byteBudget: pagebudget.NewBudget(maxHeldBytes, maxHeldBytes),
 		fetchSlots: pagebudget.NewBudget(maxFetchCount, maxGroupFetchCount), streamSlots: pagebudget.NewBudget(maxStreamCount, maxGroupStreamCount),
+		transferSlots: semaphore.NewWeighted(maxTransferCount),
 	}
 	g.metrics = g.buildMetrics()
 	g.mux = g.buildMux()

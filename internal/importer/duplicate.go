@@ -47,10 +47,15 @@ func (l *keyLog) visitLinesOfKey(key []byte, visit func(line int) error) error {
 	return err
 }
 
+// isStream reports whether path exists, and is no regular file.
+func isStream(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && !info.Mode().IsRegular()
+}
+
 // readRecords is readFile that also keeps a keyLog unless path is a regular file.
 func (f *Files) readRecords(path string, add func(key, value []byte) error) error {
-	// readFile reports an error of Stat.
-	if info, err := os.Stat(path); err != nil || info.Mode().IsRegular() {
+	if f.Input == nil && !isStream(path) {
 		return f.readFile(path, func(_ int, key, value []byte) error { return add(key, value) })
 	}
 	log, err := createKeyLog()

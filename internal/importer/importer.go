@@ -49,6 +49,8 @@ type visitFunc func(line int, key, value []byte) error
 type Files struct {
 	Options
 	Paths []string
+	// Input, if set, is the content of the only path, which is then just its name in errors. It is read once.
+	Input io.Reader
 	// ReadBytes counts the bytes read from all files.
 	ReadBytes atomic.Int64
 	// skipReports maps the path of each CSV file that has been read to its *skipReport.
@@ -67,6 +69,18 @@ func (f *Files) DescribeSkippedRows() (lines []string) {
 	return lines
 }
 
+// MeasureFiles returns the total size of the files, in which a pipe has none.
+func (f *Files) MeasureFiles() (totalBytes int64, _ error) {
+	for _, path := range f.Paths {
+		info, err := os.Stat(path)
+		if err != nil {
+			return 0, err
+		}
+		totalBytes += info.Size()
+	}
+	return totalBytes, nil
+}
+
 // GetSource returns the files' records. The files are read concurrently.
 func (f *Files) GetSource() genesis.Source {
 	return genesis.Source{PartCount: len(f.Paths), ReadPart: func(part int, add func(key, value []byte) error) error {
@@ -79,6 +93,9 @@ func (f *Files) isJSONLines(path string) bool {
 }
 
 func (f *Files) readFile(path string, visit visitFunc) error {
+	if f.Format != "" && f.Format != "csv" && f.Format != "jsonl" {
+		return fmt.Errorf("--format %q is not csv or jsonl", f.Format)
+	}
 	hasCSVFile := slices.ContainsFunc(f.Paths, func(other string) bool { return !f.isJSONLines(other) })
 	if f.HeaderLine != 0 && !hasCSVFile {
 		return errors.New("--header-line needs a CSV file")
@@ -87,16 +104,20 @@ func (f *Files) readFile(path string, visit visitFunc) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.Open(path)
-	if err != nil {
-		return err
+	input := f.Input
+	if input == nil {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Close() }()
+		input = file
 	}
-	defer func() { _ = file.Close() }()
 	encodingName := f.Encoding
 	if hasCSVFile && f.isJSONLines(path) {
 		encodingName = "" // JSON Lines are UTF-8 by definition, so the option is meant for the CSV files.
 	}
-	text, err := newTextReader(countingReader{file, &f.ReadBytes}, encodingName)
+	text, err := newTextReader(countingReader{input, &f.ReadBytes}, encodingName)
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,8 @@ func TestOnCluster(t *testing.T) {
 	c.maker, c.supplier = c.startGateway(t, "maker-a"), c.startGateway(t, "supplier")
 	t.Run("manual", c.testManual)
 	t.Run("records", c.testRecords)
+	t.Run("files", c.testFiles)
+	t.Run("loads", c.testLoads)
 	t.Run("pages", c.testPages)
 	t.Run("dependency positions", c.testDependencyPositions)
 	t.Run("contracts", c.testContracts)

@@ -53,7 +53,7 @@ func (d *Directory) ImportRecords(ctx context.Context, collection string, source
 			return nil // A partner may have signed the offer.
 		}
 		if isSigned {
-			return fmt.Errorf("collection %q is already signed with the digest %s, but these records have %s; import them into a new collection",
+			return fmt.Errorf("collection %q is already signed with the digest %s, but these records have %s; import them into a new collection, or use \"cordon load\"",
 				collection, formatDigest(state.Offer.GenesisRoots), formatDigest(roots))
 		}
 		// An offer must not outlive the records that it describes.

@@ -1,0 +1,112 @@
+package attachment
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"pinegate.example/cordon/client"
+)
+
+// chunksPerQuery is how many chunks one page holds.
+const chunksPerQuery = 2
+
+// File is one version of a file. A later Put or Delete does not affect it.
+type File struct {
+	Info
+	client    *client.Client
+	selection client.Query
+	upload    upload
+}
+
+// Open reads the manifest under key. It uses the Collection, Via, At and PageTimeout of selection.
+func Open(ctx context.Context, c *client.Client, selection client.Query, key string) (*File, error) {
+	if err := checkKey(key); err != nil {
+		return nil, err
+	}
+	snapshot, err := c.GetAt(ctx, selection, key)
+	if err != nil {
+		return nil, err
+	}
+	record := snapshot.Values[0]
+	if !record.Exists {
+		return nil, fmt.Errorf("%w at %s:%d", ErrNotFound, selection.Collection, snapshot.Position)
+	}
+	var decoded manifest
+	if json.Unmarshal(record.Data, &decoded) != nil || decoded.Format != manifestFormat {
+		return nil, fmt.Errorf("%w at %s:%d: it is that of an ordinary record", ErrNotFound, selection.Collection, snapshot.Position)
+	}
+	u := upload{key, decoded.UploadID}
+	if digest, err := hex.DecodeString(decoded.Digest); err != nil || len(digest) != sha256.Size || decoded.Size < 0 || decoded.Size > MaxBytes || len(u.id) > maxUploadIDBytes {
+		return nil, fmt.Errorf("%w: the manifest is malformed", ErrDamaged)
+	}
+	decoded.Position, selection.At = record.Position, &snapshot.Position
+	return &File{decoded.Info, c, selection, u}, nil
+}
+
+// chunkResult is the answer to one query.
+type chunkResult struct {
+	values []client.Value
+	err    error
+}
+
+// WriteContent writes the file to output. It verifies the digest before it writes the last chunk, so output has Size bytes only if they are right.
+func (f *File) WriteContent(ctx context.Context, output io.Writer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var pending []chan chunkResult
+	digest, chunkCount, requestedCount := sha256.New(), countChunks(f.Size), 0
+	verifyDigest := func() error {
+		if hex.EncodeToString(digest.Sum(nil)) != f.Digest {
+			return fmt.Errorf("%w: the content has another SHA-256", ErrDamaged)
+		}
+		return nil
+	}
+	if chunkCount == 0 {
+		return verifyDigest()
+	}
+	for index := 0; index < chunkCount; pending = pending[1:] {
+		for ; requestedCount < min(index+maxPendingChunks, chunkCount); requestedCount += chunksPerQuery {
+			pending = append(pending, f.startQuery(ctx, requestedCount, min(requestedCount+chunksPerQuery, chunkCount)))
+		}
+		result := <-pending[0]
+		if result.err != nil {
+			return result.err
+		}
+		for _, chunk := range result.values {
+			if chunk.Position > f.Position || int64(len(chunk.Data)) != min(chunkBytes, f.Size-int64(index)*chunkBytes) {
+				return fmt.Errorf("%w: chunk %d was changed, deleted or purged at position %d", ErrDamaged, index, chunk.Position)
+			}
+			digest.Write(chunk.Data)
+			if index++; index == chunkCount {
+				if err := verifyDigest(); err != nil {
+					return err
+				}
+			}
+			if _, err := output.Write(chunk.Data); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// startQuery reads the chunks from firstIndex and before endIndex.
+func (f *File) startQuery(ctx context.Context, firstIndex, endIndex int) chan chunkResult {
+	var keys []string
+	for index := firstIndex; index < endIndex; index++ {
+		keys = append(keys, f.upload.formatChunkKey(index))
+	}
+	result := make(chan chunkResult, 1)
+	go func() {
+		if snapshot, err := f.client.GetAt(ctx, f.selection, keys...); err != nil {
+			result <- chunkResult{err: err}
+		} else {
+			result <- chunkResult{values: snapshot.Values}
+		}
+	}()
+	return result
+}

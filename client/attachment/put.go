@@ -1,0 +1,162 @@
+package attachment
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/internal/clientbatch"
+)
+
+// abortTimeout bounds the removal of a failed upload's chunks. The next Put or Delete removes what remains.
+const abortTimeout = 2 * time.Second
+
+// writer changes the records of one file.
+type writer struct {
+	clientbatch.Submitter
+	options Options
+}
+
+func newWriter(c *client.Client, options Options) writer {
+	return writer{clientbatch.Submitter{Client: c, Collection: options.Collection, Timeout: options.Timeout}, options}
+}
+
+// deriveIdempotencyKey returns the key of a transaction whose first write is the manifest, or "" for a generated one.
+func (w writer) deriveIdempotencyKey() string {
+	if w.options.IdempotencyKey == "" {
+		return ""
+	}
+	return w.DeriveIdempotencyKey(w.options.IdempotencyKey, []byte("file "+w.options.Key), w.ComputeShard([]byte(w.options.Key)))
+}
+
+func isRefusedWith(err error, reason client.Reason) bool {
+	refusal, isRefused := errors.AsType[*client.RefusedError](err)
+	return isRefused && refusal.Receipt.Reason == reason
+}
+
+// Put stores content in place of the record or the file under options.Key. The first of several concurrent uploads
+// to complete ends the others with ErrSuperseded. After an error the earlier file is intact, except that
+// after a *client.UnknownError or a *client.QueryError the new one may have replaced it.
+func Put(ctx context.Context, c *client.Client, options Options, content io.Reader) (*Info, error) {
+	if err := checkKey(options.Key); err != nil {
+		return nil, err
+	}
+	w, u, digest := newWriter(c, options), upload{options.Key, rand.Text()}, sha256.New()
+	chunks := &chunkReader{input: io.TeeReader(content, digest)}
+	first, err := chunks.readChunk()
+	if err != nil {
+		return nil, err
+	}
+	var operations []client.Operation
+	if len(first) == chunkBytes {
+		operations, err = append(operations, client.RequireEquals(u.formatStateKey(), openState.encode())), w.putChunks(ctx, u, first, chunks)
+	} else if len(first) > 0 {
+		operations = append(operations, client.Put(u.formatChunkKey(0), first))
+	}
+	info, chunkCount := Info{Size: chunks.size, Digest: hex.EncodeToString(digest.Sum(nil))}, countChunks(chunks.size)
+	if err == nil {
+		encoded, _ := json.Marshal(manifest{manifestFormat, info, u.id}) // A manifest always has an encoding.
+		var receipt *client.Receipt
+		operations = append(operations, client.Put(u.formatStateKey(), uploadState{stageClosed, chunkCount}.encode()))
+		receipt, err = w.Submit(ctx, w.deriveIdempotencyKey(), slices.Insert(operations, 0, client.Put(options.Key, encoded))...)
+		if err == nil {
+			info.Position = receipt.ID.Position
+			_ = w.deleteUploads(ctx, info.Position, u.id) // The file is stored, and the next change deletes what remains.
+			return &info, nil
+		}
+		// An abort would make a delayed copy of this transaction record a refusal under the idempotency key.
+		if _, isUnknown := errors.AsType[*client.UnknownError](err); isUnknown {
+			return nil, err
+		}
+	}
+	if len(first) == chunkBytes {
+		abortContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
+		defer cancel()
+		_ = w.deleteUpload(abortContext, u, uploadState{stageOpen, min(chunkCount, maxChunkCount)})
+	}
+	switch {
+	case isRefusedWith(err, client.ReasonConditionFailed):
+		return nil, fmt.Errorf("%w: %w", ErrSuperseded, err)
+	case isRefusedWith(err, client.ReasonIdempotencyKeyReused):
+		return w.findEarlierPut(ctx, info, err)
+	default:
+		return nil, err
+	}
+}
+
+func countChunks(size int64) int { return int((size + chunkBytes - 1) / chunkBytes) }
+
+// chunkReader divides its input into chunks.
+type chunkReader struct {
+	input io.Reader
+	size  int64
+}
+
+// readChunk returns fewer than chunkBytes only at the end. io.ReadFull would report that end with the same error as a truncated HTTP body.
+func (r *chunkReader) readChunk() ([]byte, error) {
+	var chunk bytes.Buffer
+	if r.size > 0 {
+		chunk.Grow(chunkBytes + bytes.MinRead)
+	}
+	byteCount, err := chunk.ReadFrom(io.LimitReader(r.input, chunkBytes))
+	if r.size += byteCount; err == nil && r.size > MaxBytes {
+		err = ErrTooLarge
+	}
+	return chunk.Bytes(), err
+}
+
+// putChunks opens u, and stores first and the rest of chunks.
+func (w writer) putChunks(ctx context.Context, u upload, first []byte, chunks *chunkReader) (err error) {
+	if _, err := w.Submit(ctx, "", client.Put(u.formatStateKey(), openState.encode())); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxPendingChunks)
+	for index, next := 0, first; len(next) > 0 && err == nil; index++ {
+		chunk := next
+		group.Go(func() error {
+			_, err := w.Submit(ctx, "", client.Put(u.formatChunkKey(index), chunk), client.RequireEquals(u.formatStateKey(), openState.encode()))
+			return err
+		})
+		if err = ctx.Err(); err != nil || len(chunk) < chunkBytes {
+			break
+		}
+		next, err = chunks.readChunk()
+	}
+	return cmp.Or(group.Wait(), err)
+}
+
+// findEarlierPut returns the result of the Put that has used the idempotency key, or refusal if that had other content.
+func (w writer) findEarlierPut(ctx context.Context, info Info, refusal error) (*Info, error) {
+	ctx, cancel := w.LimitContext(ctx)
+	defer cancel()
+	outcome, err := w.Client.GetOutcome(ctx, w.Collection, w.deriveIdempotencyKey())
+	if err != nil || len(outcome.Executions) == 0 {
+		return nil, cmp.Or(err, refusal)
+	}
+	execution := outcome.Executions[0]
+	if execution.Status != client.StatusApplied {
+		return nil, fmt.Errorf("the first attempt with this idempotency key: %w", &client.RefusedError{Receipt: execution.BuildReceipt()})
+	}
+	earlier, err := Open(ctx, w.Client, client.Query{Collection: w.Collection, At: &execution.ID.Position}, w.options.Key)
+	switch {
+	case err != nil && !errors.Is(err, ErrNotFound):
+		return nil, err
+	case err != nil || earlier.Digest != info.Digest:
+		return nil, refusal
+	default:
+		return &earlier.Info, nil
+	}
+}

@@ -1,0 +1,2 @@
+// Package bulk tests loads and files, through the SDK and the commands, on real processes.
+package bulk
