@@ -11,8 +11,8 @@ import (
 	"pinegate.example/cordon/client"
 )
 
-// chunksPerQuery is how many chunks one page holds.
-const chunksPerQuery = 2
+// maxPendingQueries suits a shard's budget of three chunks in a block. Further queries are mostly repeated. See journal/bulk-data.md.
+const maxPendingQueries = 4
 
 // File is one version of a file. A later Put or Delete does not affect it.
 type File struct {
@@ -49,8 +49,8 @@ func Open(ctx context.Context, c *client.Client, selection client.Query, key str
 
 // chunkResult is the answer to one query.
 type chunkResult struct {
-	values []client.Value
-	err    error
+	chunk client.Value
+	err   error
 }
 
 // WriteContent writes the file to output. It verifies the digest before it writes the last chunk, so output has Size bytes only if they are right.
@@ -68,44 +68,38 @@ func (f *File) WriteContent(ctx context.Context, output io.Writer) error {
 	if chunkCount == 0 {
 		return verifyDigest()
 	}
-	for index := 0; index < chunkCount; pending = pending[1:] {
-		for ; requestedCount < min(index+maxPendingChunks, chunkCount); requestedCount += chunksPerQuery {
-			pending = append(pending, f.startQuery(ctx, requestedCount, min(requestedCount+chunksPerQuery, chunkCount)))
+	for index := range chunkCount {
+		for ; requestedCount < min(index+maxPendingQueries, chunkCount); requestedCount++ {
+			pending = append(pending, f.startQuery(ctx, requestedCount))
 		}
 		result := <-pending[0]
-		if result.err != nil {
+		if pending = pending[1:]; result.err != nil {
 			return result.err
 		}
-		for _, chunk := range result.values {
-			if chunk.Position > f.Position || int64(len(chunk.Data)) != min(chunkBytes, f.Size-int64(index)*chunkBytes) {
-				return fmt.Errorf("%w: chunk %d was changed, deleted or purged at position %d", ErrDamaged, index, chunk.Position)
-			}
-			digest.Write(chunk.Data)
-			if index++; index == chunkCount {
-				if err := verifyDigest(); err != nil {
-					return err
-				}
-			}
-			if _, err := output.Write(chunk.Data); err != nil {
+		chunk := result.chunk
+		if chunk.Position > f.Position || int64(len(chunk.Data)) != min(chunkBytes, f.Size-int64(index)*chunkBytes) {
+			return fmt.Errorf("%w: chunk %d was changed, deleted or purged at position %d", ErrDamaged, index, chunk.Position)
+		}
+		if digest.Write(chunk.Data); index == chunkCount-1 {
+			if err := verifyDigest(); err != nil {
 				return err
 			}
+		}
+		if _, err := output.Write(chunk.Data); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// startQuery reads the chunks from firstIndex and before endIndex.
-func (f *File) startQuery(ctx context.Context, firstIndex, endIndex int) chan chunkResult {
-	var keys []string
-	for index := firstIndex; index < endIndex; index++ {
-		keys = append(keys, f.upload.formatChunkKey(index))
-	}
+// startQuery reads the chunk at index, which fills a page.
+func (f *File) startQuery(ctx context.Context, index int) chan chunkResult {
 	result := make(chan chunkResult, 1)
 	go func() {
-		if snapshot, err := f.client.GetAt(ctx, f.selection, keys...); err != nil {
+		if snapshot, err := f.client.GetAt(ctx, f.selection, f.upload.formatChunkKey(index)); err != nil {
 			result <- chunkResult{err: err}
 		} else {
-			result <- chunkResult{values: snapshot.Values}
+			result <- chunkResult{chunk: snapshot.Values[0]}
 		}
 	}()
 	return result

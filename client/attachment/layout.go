@@ -29,7 +29,7 @@ const (
 const (
 	chunkBytes    = 256 << 10
 	maxChunkCount = MaxBytes / chunkBytes
-	// maxPendingChunks bounds the memory of a transfer.
+	// maxPendingChunks bounds the memory of an upload.
 	maxPendingChunks = 32
 	maxUploadIDBytes = 32
 	keyInfix         = "/.file/"

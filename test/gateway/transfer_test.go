@@ -36,7 +36,8 @@ func (c *consortium) testFiles(t *testing.T) {
 	}
 	uploadID := decodeBody[struct{ Upload string }](t, c.maker.expect(t, 200, "", "GET all/record?key=report", "").body).Upload
 	c.supplier.putRecord(t, "all", "report/.file/chunk/{"+uploadID+"}/3", "changed")
-	response := require.Value(c.maker.client.Do(c.maker.buildRequest(newContext(t), "GET "+target, "")))
+	response, err := c.maker.client.Do(c.maker.buildRequest(newContext(t), "GET "+target, ""))
+	require.NoError(t, err)
 	defer response.Body.Close()
 	if _, err := io.ReadAll(response.Body); err == nil {
 		t.Error("the download of a damaged file ended without an error")

@@ -1,0 +1,32 @@
+# Loads and files
+
+**Problem.** `import` serves only a new collection, and a value has at most 256 KiB. An application had to write its own loader and its own chunking, and a purge missed the chunks.
+
+## Loads
+
+**Decision.** Clients do it all. The importer's readers fill a spool on disk, so that a bad last line or a repeated key writes nothing, also from a pipe. Transactions of 256 records each stay on one shard.
+Each has an idempotency key derived from the load's key and its own records, so a resumed load needs no progress file.
+
+`BenchmarkMillionRecords` in `test/bulk` (two shards, 22 nodes and the client on four cores of a busy machine, values of 100 bytes): `cordon load` took 8.8 s, and one `SubmitAsync` for each record 22.8 s.
+
+**Rejected on paper.** Keys derived from the content alone would resume without a flag. But loading a list A, then B, and then A again within a day would report success and leave B.
+
+## Files
+
+**Decision.** Each upload has its own chunk keys and a state record. The state record fences late chunks, and outlives the chunks, because a scan cannot find deleted keys whose history a purge must erase.
+The first upload to complete closes the other open ones, which removes abandoned chunks without a timer.
+
+**Rejected on paper.** Overwriting fixed chunk keys, and reading them at the manifest's position, needs no state record. But after an interrupted replacement, the retention deletes the only intact copy.
+Keys named by the file's digest need two passes over the input, and tell everyone who sees a key which file it is, also after a purge.
+
+**A wrong guess.** More queries in flight should have read faster, but a shard answers about three chunks in a block, and the others are repeated. Reading 32 MiB, with 11 nodes and the client on four cores of a busy machine:
+
+| Queries in flight | Seconds, two runs | Queries sent for 128 chunks |
+|---|---|---|
+| 2 | 2.6, 4.7 | 133 |
+| 3 | 2.2, 2.7 | 133 |
+| 4 | 2.2, 2.2 | 134 |
+| 8 | 2.7, 2.5 | 180 |
+| 16 | 2.9, 2.9 | 257 |
+
+Storing it took 1.6 s. A faster read needs a larger query budget, or chunks on all shards, whose writes would then be cross-shard transactions with the state record.
