@@ -68,17 +68,23 @@ func (w incomingWriter) removeCollections(newCollections []uint64) (err error) {
 
 // writeDirectory gives the files of write the owner of the data directory, since the caller may be root.
 func (w incomingWriter) writeDirectory(collection *ledger.Collection, write func(path string) error) error {
-	info, err := os.Stat(w.dataDirectory)
+	// The node can replace any path there with a symbolic link, which must not give it a file outside.
+	root, err := os.OpenRoot(w.dataDirectory)
 	if err != nil {
 		return fmt.Errorf("%w; create that directory for the node's user", err)
+	}
+	defer func() { _ = root.Close() }()
+	info, err := root.Stat(".")
+	if err != nil {
+		return err
 	}
 	owner := info.Sys().(*syscall.Stat_t)
 	return durable.ReplaceDirectory(daemon.GetIncomingPath(w.dataDirectory, collection.ID), func(stagingPath string) error {
 		if err := write(stagingPath); err != nil {
 			return err
 		}
-		return filepath.WalkDir(stagingPath, func(path string, _ fs.DirEntry, err error) error {
-			return cmp.Or(err, os.Lchown(path, int(owner.Uid), int(owner.Gid)))
+		return fs.WalkDir(root.FS(), filepath.Base(stagingPath), func(path string, _ fs.DirEntry, err error) error {
+			return cmp.Or(err, root.Lchown(path, int(owner.Uid), int(owner.Gid)))
 		})
 	})
 }
