@@ -82,8 +82,9 @@ func (l *connectionLimiter) closeLongestIdle() time.Duration {
 	if encrypted, isTLS := oldest.Conn.(*tls.Conn); isTLS {
 		oldest.Conn = encrypted.NetConn() // The alert of a TLS closure could wait for the caller.
 	}
-	_ = oldest.Close() // The server then reports http.StateClosed.
-	return minIdleTime
+	// The server then reports http.StateClosed, unless a request has just begun.
+	_ = oldest.Close()
+	return headerTimeout
 }
 
 // handleState is the http.Server's ConnState.
