@@ -168,7 +168,7 @@ func (c *Client) GetAt(ctx context.Context, selection Query, keys ...string) (*S
 }
 
 // Scan yields the existing records whose key has prefix, in byte order. It reads the
-// shards in parallel, up to two pages ahead. A prefix that contains a whole {tag} reads one shard.
+// shards in parallel and, without a Limit, several pages ahead. A prefix that contains a whole {tag} reads one shard.
 func (c *Client) Scan(ctx context.Context, selection Query, prefix string) iter.Seq2[Record, error] {
 	return iterateItems(ctx, func() (*itemSource[Record], error) { return c.startScan(selection, prefix) })
 }

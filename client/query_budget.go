@@ -19,6 +19,9 @@ type roundLimiter struct {
 	expectedBytes int64
 	// reservation covers the last round, until takeReservation.
 	reservation *pagebudget.Reservation
+	// readAhead is set while the run has prefetchers. hasBacklog is true if a page of the last round was truncated.
+	readAhead  *pagebudget.ReadAhead
+	hasBacklog bool
 }
 
 // fetchRound returns the answers to the reader's next round. If the budget has no room for them, it drops them, waits
@@ -31,9 +34,10 @@ func (l *roundLimiter) fetchRound(ctx context.Context, run *queryRun) ([]query.A
 			return nil, &QueryError{Cause: err}
 		}
 		queries := l.reader.BuildQueries()
+		l.updateReadAhead(ctx, run)
 		answers, err := run.fetchAnswers(reservation.FetchContext, queries)
 		if err != nil {
-			isEvicted := reservation.FetchContext.Err() != nil && ctx.Err() == nil
+			isEvicted := (reservation.FetchContext.Err() != nil || l.hasLostReadAhead()) && ctx.Err() == nil
 			if reservation.Release(); isEvicted {
 				continue
 			}
@@ -43,12 +47,14 @@ func (l *roundLimiter) fetchRound(ctx context.Context, run *queryRun) ([]query.A
 			shard, rowBytes := queries[index].Shard, int64(answer.Page.RowCount)*int64(unsafe.Sizeof(query.Row{}))
 			l.pageBytes[shard] = [2]int64{l.pageBytes[shard][1], int64(answer.Page.SizeVT()) + rowBytes}
 		}
-		l.expectedBytes, l.account.IsLive = 0, l.account.IsLive && !slices.ContainsFunc(answers, func(a query.Answer) bool { return a.Page.IsTruncated })
+		l.hasBacklog = slices.ContainsFunc(answers, func(a query.Answer) bool { return a.Page.IsTruncated })
+		l.expectedBytes, l.account.IsLive = 0, l.account.IsLive && !l.hasBacklog
 		for _, sizes := range l.pageBytes {
 			l.expectedBytes += sizes[0] + sizes[1]
 		}
 		if reservation.FinishFetch(l.expectedBytes) {
 			l.reservation = reservation
+			l.readAhead.FinishFetch()
 			return answers, nil
 		}
 		l.discardPages()
@@ -57,7 +63,28 @@ func (l *roundLimiter) fetchRound(ctx context.Context, run *queryRun) ([]query.A
 	}
 }
 
+func (l *roundLimiter) hasLostReadAhead() bool {
+	return l.readAhead != nil && l.readAhead.Context.Err() != nil
+}
+
+// updateReadAhead gives run prefetchers if it will read a whole backlog, and the budget has room for their pages.
+func (l *roundLimiter) updateReadAhead(ctx context.Context, run *queryRun) {
+	if l.hasLostReadAhead() {
+		// The next round has none, so that it cannot fail for the same reason.
+		l.readAhead, l.hasBacklog, run.prefetchers = nil, false, nil
+	}
+	if shardCount := run.scope.ShardCount; l.readAhead == nil && l.hasBacklog && run.scope.Limit == 0 {
+		if l.readAhead = l.account.TryReadAhead(ctx, int64(2*query.PageWork*shardCount*countPrefetchedPages(shardCount))); l.readAhead != nil {
+			run.prefetchers = newPagePrefetchers(l.readAhead.Context, run, l.reader)
+		}
+	}
+	if l.readAhead != nil {
+		l.readAhead.StartFetch()
+	}
+}
+
 func (l *roundLimiter) discardPages() {
+	l.readAhead.End()
 	l.reader.DiscardRows()
 	clear(l.pageBytes)
 }

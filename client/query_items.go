@@ -149,7 +149,7 @@ func (s *itemSource[T]) yieldItems(ctx context.Context, yield func(T, error) boo
 	if account := pagebudget.GetAccount(ctx); account != nil {
 		s.limiter = &roundLimiter{account: account, reader: s.reader, pageBytes: map[uint32][2]int64{}}
 	} else if s.scope.Limit == 0 {
-		s.prefetcher = newPagePrefetcher(ctx, s.queryRun, s.reader)
+		s.prefetchers = newPagePrefetchers(ctx, s.queryRun, s.reader)
 	}
 	rounds := make(chan fetchedRound)
 	var readErr error

@@ -1,30 +1,142 @@
 package client
 
 import (
+	"context"
+	"errors"
+	"math"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"pinegate.example/cordon/internal/query"
 	"pinegate.example/cordon/internal/require"
-	"pinegate.example/cordon/internal/submission/submissiontest"
 	"pinegate.example/cordon/internal/wire"
 )
 
-func TestPrefetchedPageAnswersOnlyItsOwnQueryOnce(t *testing.T) {
-	client := openClient(t, submissiontest.StartCluster(t))
-	run := require.Value(client.startQuery(Query{Collection: "maker", At: new(uint64)}, "scan", ""))
-	prefetcher := newPagePrefetcher(t.Context(), run, query.NewScanReader(run.scope, nil, nil))
-	// The calls of a closed client end without a send.
-	require.NoError(t, client.Close())
-	buildScan := func(start string) *wire.Query {
-		return &wire.Query{Position: new(uint64), Kind: &wire.Query_Scan{Scan: &wire.ScanQuery{Start: []byte(start)}}}
+// feedBacklog is one shard whose full pages each cover positionsPerPage positions.
+type feedBacklog struct {
+	roundTrip  time.Duration
+	queryCount atomic.Int64
+	// getError, if set, may fail a query.
+	getError func(*wire.Query) error
+}
+
+const backlogHorizon, positionsPerPage = 100_000, 100
+
+func (b *feedBacklog) fetchAnswer(ctx context.Context, request *wire.Query) (query.Answer, error) {
+	b.queryCount.Add(1)
+	select {
+	case <-ctx.Done():
+		return query.Answer{}, &QueryError{Cause: ctx.Err()}
+	case <-time.After(b.roundTrip):
 	}
-	for start, expected := range map[string]bool{"a": true, "b": false} {
-		prefetcher.startNextPage(buildScan(""), &wire.QueryPage{IsTruncated: true, ResumeKey: []byte("a")})
-		if _, isMatch := prefetcher.takePage(buildScan(start)); isMatch != expected {
-			t.Errorf("the match of the page from key a with the query from key %s is %v", start, isMatch)
-		}
-		if _, isMatch := prefetcher.takePage(buildScan("a")); isMatch {
-			t.Error("a page was still pending after a query of its shard")
+	if b.getError != nil {
+		if err := b.getError(request); err != nil {
+			return query.Answer{}, err
 		}
 	}
+	end := uint64(backlogHorizon)
+	if request.Position != nil {
+		end = *request.Position
+	}
+	page := &wire.QueryPage{Horizon: backlogHorizon, ResumePosition: min(request.GetFeed().After+positionsPerPage, end), Outcome: make([]byte, query.PageWork*3/4)}
+	page.IsTruncated = page.ResumePosition < end
+	return query.Answer{Page: page, LogPosition: math.MaxUint64}, nil
+}
+
+// newRoundReader returns a function that reads one round of the feed, and returns its position.
+func (b *feedBacklog) newRoundReader(t *testing.T) func() (uint64, error) {
+	ctx, cancel := context.WithCancel(t.Context())
+	t.Cleanup(cancel)
+	reader := query.NewFeedReader(query.Scope{ShardCount: 1}, nil, 0)
+	prefetcher := newPagePrefetchers(ctx, &queryRun{scope: reader.Scope}, reader)[0]
+	prefetcher.fetchAnswer = b.fetchAnswer
+	return func() (uint64, error) {
+		answer, err := prefetcher.takeAnswer(ctx, reader.BuildQueries()[0])
+		if err == nil {
+			_, err = reader.AddAnswers([]query.Answer{answer})
+		}
+		return reader.GetReturnedPosition(), err
+	}
+}
+
+func TestFeedReadsManyPagesPerRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backlog := &feedBacklog{roundTrip: 200 * time.Millisecond}
+		readRound, start := backlog.newRoundReader(t), time.Now()
+		for position := uint64(0); position < backlogHorizon; {
+			position = require.Value(readRound())
+		}
+		const pageCount = backlogHorizon / positionsPerPage
+		if roundTripCount, queryCount := time.Since(start)/backlog.roundTrip, backlog.queryCount.Load(); roundTripCount > pageCount/6 || queryCount > pageCount*5/4 {
+			t.Errorf("%d pages took %d round trips and %d queries", pageCount, roundTripCount, queryCount)
+		}
+	})
+}
+
+func TestPausedConsumerBoundsPrefetchingAndSeesNoEarlierFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFailing atomic.Bool
+		backlog := &feedBacklog{roundTrip: 100 * time.Millisecond, getError: func(*wire.Query) error {
+			if isFailing.Load() {
+				return &QueryError{Cause: context.DeadlineExceeded}
+			}
+			return nil
+		}}
+		readRound := backlog.newRoundReader(t)
+		require.Value(readRound())
+		if time.Sleep(time.Minute); backlog.queryCount.Load() > 1+maxPrefetchedPages {
+			t.Errorf("a paused feed sent %d queries, expected at most %d", backlog.queryCount.Load(), 1+maxPrefetchedPages)
+		}
+		isFailing.Store(true)
+		for range 5 {
+			require.Value(readRound())
+		}
+		time.Sleep(time.Minute)
+		isFailing.Store(false)
+		for range 3 * maxPrefetchedPages {
+			require.Value(readRound())
+		}
+		isFailing.Store(true)
+		var err error
+		for range 3 * maxPrefetchedPages {
+			_, roundError := readRound()
+			err = errors.Join(err, roundError)
+		}
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
+}
+
+// A restore may have lost the position at which a range ends.
+func TestRefusedRangeDoesNotEndFeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		readRound := (&feedBacklog{roundTrip: time.Millisecond, getError: func(request *wire.Query) error {
+			if request.Position != nil {
+				return &QueryError{Reason: ReasonPositionLost, Cause: ErrPositionLost, isRefusal: true}
+			}
+			return nil
+		}}).newRoundReader(t)
+		for round := range uint64(5) {
+			if position := require.Value(readRound()); position != (round+1)*positionsPerPage {
+				t.Fatalf("round %d ended at position %d", round, position)
+			}
+		}
+	})
+}
+
+func TestPrefetchedPageAnswersOnlyAQueryWithItsStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		reader := query.NewFeedReader(query.Scope{ShardCount: 1}, nil, 0)
+		prefetcher := newPagePrefetchers(ctx, &queryRun{scope: reader.Scope}, reader)[0]
+		prefetcher.fetchAnswer = (&feedBacklog{}).fetchAnswer
+		for _, after := range []uint64{0, 7, 7} {
+			request := &wire.Query{Kind: &wire.Query_Feed{Feed: &wire.FeedQuery{After: after}}}
+			if page := require.Value(prefetcher.takeAnswer(ctx, request)).Page; page.ResumePosition != after+positionsPerPage {
+				t.Errorf("the page after %d ends at %d, expected %d", after, page.ResumePosition, after+positionsPerPage)
+			}
+		}
+	})
 }

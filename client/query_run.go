@@ -35,9 +35,9 @@ type queryRun struct {
 	// subject identifies the query in its cursors, and cursor is nil at its start.
 	subject string
 	cursor  *query.Cursor
-	// prefetcher is set if the run will read every page.
-	prefetcher *pagePrefetcher
-	// limiter replaces prefetcher if the pages count against a budget.
+	// prefetchers is indexed by shard, and is set if the run will read every page.
+	prefetchers []*pagePrefetcher
+	// limiter is set if the pages count against a budget. It then sets and removes prefetchers.
 	limiter *roundLimiter
 }
 
@@ -163,9 +163,10 @@ func (r *queryRun) fetchAnswers(ctx context.Context, queries []*wire.Query) ([]q
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range queries {
 		group.Go(func() (err error) {
-			answers[index], err = r.fetchAnswer(ctx, queries[index])
-			if err == nil && r.prefetcher != nil {
-				r.prefetcher.startNextPage(queries[index], answers[index].Page)
+			if r.prefetchers != nil {
+				answers[index], err = r.prefetchers[queries[index].Shard].takeAnswer(ctx, queries[index])
+			} else {
+				answers[index], err = r.fetchAnswer(ctx, queries[index])
 			}
 			return err
 		})
@@ -225,12 +226,9 @@ func (r *queryRun) fetchOutcomeAnswer(ctx context.Context, request *wire.Query) 
 func (r *queryRun) fetchShardAnswer(ctx context.Context, request *wire.Query) (query.Answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	pending, isStarted := r.prefetcher.takePage(request)
-	if !isStarted {
-		var err error
-		if pending, err = r.startPage(ctx, request); err != nil {
-			return query.Answer{}, err
-		}
+	pending, err := r.startPage(ctx, request)
+	if err != nil {
+		return query.Answer{}, err
 	}
 	receipt, err := r.waitForPage(ctx, pending)
 	if notSent, isNotSent := errors.AsType[*NotSentError](err); isNotSent {

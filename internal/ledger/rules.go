@@ -156,6 +156,8 @@ type Rules struct {
 	HasChargeMarkers bool
 	// InterleavesQueries: the queries of a block share its query budget by client.
 	InterleavesQueries bool
+	// ScalesQueryBudget: the query budget of a block grows with the size of its sections.
+	ScalesQueryBudget bool
 	// DeclaresSteps: a transaction gets the steps that its envelope declares, instead of a share of the block and a debt.
 	DeclaresSteps bool
 	// AllowsWideTransactions: a transaction may have MaxKeysPerTransaction keys. A call finds one in a bounded number of
@@ -199,6 +201,8 @@ type Rules struct {
 	HasReverseScans bool
 	// QueriesContracts: a get can read the manifest and the sources of the contracts, also those of a dependency.
 	QueriesContracts bool
+	// HasScanRanges: a scan can name an end, and ask for keys that divide its remainder into pages.
+	HasScanRanges bool
 	// ReportsLogTime: the result of an inspection includes the log time.
 	ReportsLogTime bool
 	// RefusesUnreachedPositions: a condition may not name a position after the state that its transaction reads.

@@ -13,8 +13,10 @@ func buildFormat5Rules() Rules {
 	// Outcomes and retries.
 
 	// Budgets.
+	rules.ScalesQueryBudget = true
 
 	// Contracts.
+	rules.HasScanRanges = true
 	rules.QueriesContracts = true
 	rules.SendsOnlyFromMajority = true
 

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"database/sql"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,8 +22,9 @@ const (
 	// maxQueuedChanges lets the feed be read while a batch is written.
 	maxQueuedChanges = 128
 	// batchDelay is how long a batch waits for its next change.
-	batchDelay       = 2 * time.Millisecond
-	snapshotPageSize = 16384
+	batchDelay = 2 * time.Millisecond
+	// A snapshot's cursor is lastKeyPrefix and its last stored key in hexadecimal. Any other is that of a client.Page, which v0.4.0 stores.
+	lastKeyPrefix = "after "
 	// progressInterval bounds what a mirror whose prefix rarely matches reads again after a restart.
 	progressInterval = 5 * time.Second
 )
@@ -49,8 +52,8 @@ func (d *Database) Run(ctx context.Context, source Source, onFollowing func(posi
 
 func (d *Database) copyAndFollow(ctx context.Context, source Source, onFollowing func(position uint64)) error {
 	current, err := d.loadProgress(ctx, source)
-	for err == nil && current.snapshotCursor.Valid {
-		current, err = d.copySnapshotPage(ctx, source, current)
+	if err == nil && current.snapshotCursor.Valid {
+		current, err = d.copySnapshot(ctx, source, current)
 	}
 	if err != nil {
 		return err
@@ -117,17 +120,34 @@ func hasRowsOfCollection(ctx context.Context, queryRow func(context.Context, str
 	return hasRows, err
 }
 
-func (d *Database) copySnapshotPage(ctx context.Context, source Source, current progress) (progress, error) {
+// copySnapshot copies the remaining records of the snapshot, while the scan reads ahead.
+func (d *Database) copySnapshot(ctx context.Context, source Source, current progress) (progress, error) {
 	query := source.Query
-	query.At, query.Cursor, query.Limit = &current.position, current.snapshotCursor.String, snapshotPageSize
-	page, err := source.Ledger.GetScanPage(ctx, query, source.Prefix)
-	if err != nil {
-		return current, err
+	query.At = new(current.position)
+	if encodedKey, isKey := strings.CutPrefix(current.snapshotCursor.String, lastKeyPrefix); isKey {
+		lastKey, err := hex.DecodeString(encodedKey)
+		if err != nil {
+			return current, fmt.Errorf("snapshot_cursor of cordon_progress is damaged: %w", err)
+		}
+		query.Start = string(lastKey) + "\x00"
+	} else {
+		query.Cursor = current.snapshotCursor.String
 	}
-	b, next := newBatch(source), progress{current.position, sql.NullString{String: page.Cursor, Valid: page.Cursor != ""}}
-	for _, record := range page.Items {
-		b.addRecord(record)
+	b := newBatch(source)
+	for record, err := range source.Ledger.Scan(ctx, query, source.Prefix) {
+		if err != nil {
+			return current, err
+		}
+		if b.addRecord(record); b.byteCount < maxBatchBytes {
+			continue
+		}
+		next := progress{current.position, sql.NullString{String: lastKeyPrefix + hex.EncodeToString([]byte(record.Key)), Valid: true}}
+		if err := d.commitBatch(ctx, b, current, next); err != nil {
+			return current, err
+		}
+		b, current = newBatch(source), next
 	}
+	next := progress{position: current.position}
 	return next, d.commitBatch(ctx, b, current, next)
 }
 

@@ -14,6 +14,8 @@ const (
 	PageWork = 256 << 10
 	// BlockWork is the work after which a shard answers no more queries in a block.
 	BlockWork = 2 * PageWork
+	// From format 5 a block has workPerSectionByte more for each byte of the shard's sections, up to maxBlockWork in all.
+	workPerSectionByte, maxBlockWork = 3, 8 * PageWork
 	// minPageWork lets a small query finish in a block that has very many.
 	minPageWork = 4 << 10
 	// reserveWork is what queries other than feeds can use after BlockWork, which one large change can exhaust.
@@ -40,6 +42,11 @@ type Budget struct{ remainingWork, remainingCount int }
 
 // NewBudget returns the budget of a block with queryCount queries.
 func NewBudget(queryCount int) *Budget { return &Budget{BlockWork, queryCount} }
+
+// AddSectionBytes enlarges a new budget, so that a feed can read more in one block than that block writes.
+func (b *Budget) AddSectionBytes(byteCount int) {
+	b.remainingWork = min(b.remainingWork+workPerSectionByte*byteCount, maxBlockWork)
+}
 
 // NewReserve returns the second budget that a block has from format 2. It gives each query minPageWork.
 func NewReserve() *Budget { return &Budget{reserveWork, math.MaxInt} }

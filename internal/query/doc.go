@@ -11,6 +11,7 @@
 //	reader.go    reads gets and histories in rounds of pages
 //	scanner.go   merges the pages of a scan
 //	follower.go  reads the change feed
+//	read_ahead.go  divides the rest of a scan or a feed into ranges
 //
 // validate.go and row.go serve both.
 //

@@ -50,7 +50,7 @@ func (l *testLedger) answerWithExpiry(request *wire.Query, expiry snapshot.Tombs
 	budget, pages := query.NewBudget(queryCount), [2]wire.QueryPage{}
 	for index := range pages {
 		result := require.Value(budget.Answer(request, query.Source{
-			Storage: l.shards[0], Horizon: l.position, HasReverseScans: true, EarliestPosition: expiry.GetPosition(), TombstoneExpiry: expiry,
+			Storage: l.shards[0], Horizon: l.position, HasReverseScans: true, HasScanRanges: true, EarliestPosition: expiry.GetPosition(), TombstoneExpiry: expiry,
 		}))
 		require.NoError(l.t, pages[index].UnmarshalVT(result.Values[0].Data))
 	}
@@ -67,7 +67,7 @@ func drawQuery(random *rand.Rand, keyCount int, firstPosition, lastPosition uint
 		request.Kind = &wire.Query_History{History: &wire.HistoryQuery{Key: key}}
 	default:
 		request.Kind = &wire.Query_Scan{Scan: &wire.ScanQuery{Prefix: []byte("job/"), Start: key}}
-		request.GetScan().ProtoReflect().SetUnknown(wire.Encode(&wire.ScanOrder{IsReversed: kind == 2}))
+		request.GetScan().ProtoReflect().SetUnknown(wire.AppendEncoded(wire.Encode(&wire.ScanOrder{IsReversed: kind == 2}), &wire.ScanRange{SplitCount: 3}))
 	}
 	return request
 }

@@ -142,7 +142,7 @@ func (l *testLedger) storeBlock(shard int, header *ledger.Header, transactions [
 
 func (l *testLedger) answerAt(budget *query.Budget, request *wire.Query, horizon uint64) *wire.Result {
 	result, err := budget.Answer(request, query.Source{
-		Storage: l.shards[request.Shard], Horizon: horizon, HasReverseScans: true,
+		Storage: l.shards[request.Shard], Horizon: horizon, HasReverseScans: true, HasScanRanges: true,
 		LastPurgePosition: slices.Max(slices.AppendSeq([]uint64{0}, maps.Values(l.purges))),
 		LoadPurgePosition: func(key []byte) (uint64, error) { return l.purges[string(key)], nil },
 	})

@@ -15,6 +15,8 @@ const minQuietRounds = 8
 type feedShard struct {
 	shardBuffer
 	through uint64
+	// isTruncated is that of the last page.
+	isTruncated bool
 }
 
 // FeedReader reads the change feed. It is complete only at Scope.Position, which no round sets.
@@ -42,7 +44,7 @@ func NewFeedReader(scope Scope, prefix []byte, after uint64) *FeedReader {
 	r := &FeedReader{Scope: scope, prefix: prefix, returned: after, head: after}
 	r.needsStartCheck = after >= r.getEnd()
 	for _, shard := range listPrefixShards(prefix, scope.ShardCount) {
-		r.shards = append(r.shards, &feedShard{shardBuffer{shard: shard}, after})
+		r.shards = append(r.shards, &feedShard{shardBuffer: shardBuffer{shard: shard}, through: after})
 	}
 	return r
 }
@@ -84,12 +86,18 @@ func (r *FeedReader) BuildQueries() (queries []*wire.Query) {
 	}
 	r.round = r.round[:0]
 	for index, s := range r.shards {
-		if r.Position != nil && s.through >= *r.Position || !s.hasRoom() || r.quietCount >= minQuietRounds && index > 0 {
+		if r.Position != nil && s.through >= *r.Position || !s.hasRoom() || r.isAheadOfBacklog(s) || r.quietCount >= minQuietRounds && index > 0 {
 			continue
 		}
 		queries, r.round = append(queries, r.buildQuery(s.shard, s.through)), append(r.round, s)
 	}
 	return queries
+}
+
+// isAheadOfBacklog reports whether s has caught up, and another shard has yet to reach it. Asking s would slow that one
+// to a page per round trip.
+func (r *FeedReader) isAheadOfBacklog(s *feedShard) bool {
+	return !s.isTruncated && slices.ContainsFunc(r.shards, func(other *feedShard) bool { return other.isTruncated && other.through < s.through })
 }
 
 func (r *FeedReader) buildQuery(shard int, after uint64) *wire.Query {
@@ -101,14 +109,6 @@ func (r *FeedReader) buildQuery(shard int, after uint64) *wire.Query {
 		query.RowLimit = uint32(positionCount)
 	}
 	return query
-}
-
-// PredictQuery implements Reader.
-func (r *FeedReader) PredictQuery(query *wire.Query, page *wire.QueryPage) *wire.Query {
-	if !page.IsTruncated || page.ResumePosition >= r.getEnd() {
-		return nil
-	}
-	return r.buildQuery(int(query.Shard), page.ResumePosition)
 }
 
 // AddAnswers implements Reader.
@@ -131,7 +131,7 @@ func (r *FeedReader) AddAnswers(answers []Answer) ([]Row, error) {
 		if err := s.addPage(page); err != nil {
 			return nil, err
 		}
-		s.through, isTruncated = page.ResumePosition, isTruncated || page.IsTruncated
+		s.through, s.isTruncated, isTruncated = page.ResumePosition, page.IsTruncated, isTruncated || page.IsTruncated
 		if r.head = max(r.head, page.Horizon); r.Collection == 0 {
 			ownPositions = append(ownPositions, answers[index].LogPosition)
 		}

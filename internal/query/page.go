@@ -62,8 +62,8 @@ type Source struct {
 	LoadPurgePosition func(key []byte) (uint64, error)
 	// AddedMemberNames has each member of the collection that its descriptor lacks.
 	AddedMemberNames map[uint32]string
-	// HasReverseScans is that of the rules of the query's block.
-	HasReverseScans bool
+	// HasReverseScans and HasScanRanges are those of the rules of the query's block.
+	HasReverseScans, HasScanRanges bool
 	// Restarts are those of the collection through the horizon.
 	Restarts ledger.Restarts
 	// TimestampNs and KeyOwnership are those of the query's own block.
@@ -151,7 +151,7 @@ func (p *pageBuilder) answerQuery(query *wire.Query) (err error) {
 		if p.HasReverseScans && isReversed(kind.Scan) {
 			return p.answerReverseScan(kind.Scan.GetPrefix(), kind.Scan.GetStart())
 		}
-		err = p.answerScan(kind.Scan.GetPrefix(), kind.Scan.GetStart())
+		err = p.answerScan(kind.Scan)
 	case *wire.Query_History:
 		err = p.answerHistory(kind.History.GetKey())
 	case *wire.Query_Feed:
@@ -211,12 +211,20 @@ func (p *pageBuilder) answerGet(keys [][]byte) error {
 	return nil
 }
 
-func (p *pageBuilder) answerScan(prefix, start []byte) error {
-	if bytes.Compare(start, prefix) < 0 {
-		start = prefix
+func (p *pageBuilder) answerScan(scan *wire.ScanQuery) error {
+	start, end, scanRange := scan.GetStart(), kv.GetPrefixEnd(scan.GetPrefix()), &wire.ScanRange{}
+	if bytes.Compare(start, scan.GetPrefix()) < 0 {
+		start = scan.GetPrefix()
 	}
-	return p.Storage.IterateRecords(start, kv.GetPrefixEnd(prefix), func(iterator Iterator) {
+	if p.HasScanRanges {
+		scanRange = decodeScanRange(scan)
+	}
+	if len(scanRange.End) > 0 && (len(end) == 0 || bytes.Compare(scanRange.End, end) < 0) {
+		end = scanRange.End
+	}
+	return p.Storage.IterateRecords(start, end, func(iterator Iterator) {
 		var key []byte
+		keyCount := 0
 		for isValid := iterator.Seek(start, p.Horizon); isValid; {
 			storedKey, newestPosition := iterator.GetKey()
 			key = append(key[:0], storedKey...)
@@ -227,9 +235,10 @@ func (p *pageBuilder) answerScan(prefix, start []byte) error {
 				_, isValid = iterator.SkipKey(0)
 			case p.truncateIfFull():
 				p.page.ResumeKey = key
+				p.addSplitKeys(iterator, keyCount, int(min(scanRange.SplitCount, maxRangeCount)))
 				return
 			default:
-				isValid = p.scanKey(iterator, key, newestPosition)
+				isValid, keyCount = p.scanKey(iterator, key, newestPosition), keyCount+1
 			}
 		}
 	})

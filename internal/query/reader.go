@@ -31,9 +31,9 @@ type Reader interface {
 	// AddAnswers takes the answers to the round, in its order, and returns the rows that
 	// now have their final order. After ErrPositionNotReached the round may be repeated.
 	AddAnswers(answers []Answer) ([]Row, error)
-	// PredictQuery returns the query that a later round will probably have after query of the current
-	// round got page, or nil. It changes nothing, so the queries of a round may call it concurrently.
-	PredictQuery(query *wire.Query, page *wire.QueryPage) *wire.Query
+	// PredictQueries returns, in order, the queries that can stand for those of later rounds after query has got page.
+	// query is of a round, or an earlier prediction. The method may run concurrently with every other.
+	PredictQueries(query *wire.Query, page *wire.QueryPage) []*wire.Query
 	// DiscardRows drops the rows that wait to be merged with other shards' rows. Later rounds read them again.
 	DiscardRows()
 }
@@ -164,8 +164,8 @@ func (r *GetReader) AddAnswers(answers []Answer) ([]Row, error) {
 	return r.rows, nil
 }
 
-// PredictQuery implements Reader. Few gets need a second round.
-func (*GetReader) PredictQuery(*wire.Query, *wire.QueryPage) *wire.Query { return nil }
+// PredictQueries implements Reader. Few gets need a second round.
+func (*GetReader) PredictQueries(*wire.Query, *wire.QueryPage) []*wire.Query { return nil }
 
 // DiscardRows implements Reader. A get merges nothing.
 func (*GetReader) DiscardRows() {}
@@ -201,12 +201,12 @@ func (r *HistoryReader) buildQuery(next *uint64) *wire.Query {
 	return query
 }
 
-// PredictQuery implements Reader.
-func (r *HistoryReader) PredictQuery(_ *wire.Query, page *wire.QueryPage) *wire.Query {
-	if !page.IsTruncated || r.Position == nil {
+// PredictQueries implements Reader.
+func (r *HistoryReader) PredictQueries(query *wire.Query, page *wire.QueryPage) []*wire.Query {
+	if !page.IsTruncated || query.Position == nil {
 		return nil
 	}
-	return r.buildQuery(&page.ResumePosition)
+	return []*wire.Query{r.buildQuery(&page.ResumePosition)}
 }
 
 // AddAnswers implements Reader.

@@ -100,14 +100,6 @@ func (r *ScanReader) countRowsBefore(rows []Row, bound []byte) int {
 	})
 }
 
-// PredictQuery implements Reader.
-func (r *ScanReader) PredictQuery(query *wire.Query, page *wire.QueryPage) *wire.Query {
-	if !page.IsTruncated || r.Position == nil || r.isPastEnd(page.ResumeKey) {
-		return nil
-	}
-	return r.buildQuery(int(query.Shard), page.ResumeKey)
-}
-
 // AddAnswers implements Reader.
 func (r *ScanReader) AddAnswers(answers []Answer) ([]Row, error) {
 	isUsable, err := r.settlePosition(answers)

@@ -385,6 +385,61 @@ func (x *ScanOrder) GetIsReversed() bool {
 	return false
 }
 
+// ScanRange decodes from the same bytes as an ascending ScanQuery of format 5 or later. Earlier formats skip its fields.
+type ScanRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the scan ends before this key.
+	End []byte `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
+	// The most QueryPage.split_keys to return.
+	SplitCount    uint32 `protobuf:"varint,5,opt,name=split_count,json=splitCount,proto3" json:"split_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanRange) Reset() {
+	*x = ScanRange{}
+	mi := &file_cordon_v1_query_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanRange) ProtoMessage() {}
+
+func (x *ScanRange) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_query_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanRange.ProtoReflect.Descriptor instead.
+func (*ScanRange) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_query_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ScanRange) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *ScanRange) GetSplitCount() uint32 {
+	if x != nil {
+		return x.SplitCount
+	}
+	return 0
+}
+
 // HistoryQuery returns the versions of a key, newest first.
 type HistoryQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -395,7 +450,7 @@ type HistoryQuery struct {
 
 func (x *HistoryQuery) Reset() {
 	*x = HistoryQuery{}
-	mi := &file_cordon_v1_query_proto_msgTypes[4]
+	mi := &file_cordon_v1_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +462,7 @@ func (x *HistoryQuery) String() string {
 func (*HistoryQuery) ProtoMessage() {}
 
 func (x *HistoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_query_proto_msgTypes[4]
+	mi := &file_cordon_v1_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +475,7 @@ func (x *HistoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryQuery.ProtoReflect.Descriptor instead.
 func (*HistoryQuery) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_query_proto_rawDescGZIP(), []int{4}
+	return file_cordon_v1_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HistoryQuery) GetKey() []byte {
@@ -443,7 +498,7 @@ type FeedQuery struct {
 
 func (x *FeedQuery) Reset() {
 	*x = FeedQuery{}
-	mi := &file_cordon_v1_query_proto_msgTypes[5]
+	mi := &file_cordon_v1_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +510,7 @@ func (x *FeedQuery) String() string {
 func (*FeedQuery) ProtoMessage() {}
 
 func (x *FeedQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_query_proto_msgTypes[5]
+	mi := &file_cordon_v1_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +523,7 @@ func (x *FeedQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedQuery.ProtoReflect.Descriptor instead.
 func (*FeedQuery) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_query_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FeedQuery) GetAfter() uint64 {
@@ -495,7 +550,7 @@ type OutcomeQuery struct {
 
 func (x *OutcomeQuery) Reset() {
 	*x = OutcomeQuery{}
-	mi := &file_cordon_v1_query_proto_msgTypes[6]
+	mi := &file_cordon_v1_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +562,7 @@ func (x *OutcomeQuery) String() string {
 func (*OutcomeQuery) ProtoMessage() {}
 
 func (x *OutcomeQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_query_proto_msgTypes[6]
+	mi := &file_cordon_v1_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +575,7 @@ func (x *OutcomeQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeQuery.ProtoReflect.Descriptor instead.
 func (*OutcomeQuery) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_query_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OutcomeQuery) GetIdempotencyKey() []byte {
@@ -561,14 +616,16 @@ type QueryPage struct {
 	// row has nothing to attest, or if the block's tree is full.
 	MessagePaths [][]byte `protobuf:"bytes,13,rep,name=message_paths,json=messagePaths,proto3" json:"message_paths,omitempty"`
 	// For a scan: the keys descend.
-	IsReversed    bool `protobuf:"varint,24,opt,name=is_reversed,json=isReversed,proto3" json:"is_reversed,omitempty"`
+	IsReversed bool `protobuf:"varint,24,opt,name=is_reversed,json=isReversed,proto3" json:"is_reversed,omitempty"`
+	// For a scan: ascending keys after resume_key, with nearly a page of keys before each.
+	SplitKeys     [][]byte `protobuf:"bytes,25,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryPage) Reset() {
 	*x = QueryPage{}
-	mi := &file_cordon_v1_query_proto_msgTypes[7]
+	mi := &file_cordon_v1_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +637,7 @@ func (x *QueryPage) String() string {
 func (*QueryPage) ProtoMessage() {}
 
 func (x *QueryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_query_proto_msgTypes[7]
+	mi := &file_cordon_v1_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +650,7 @@ func (x *QueryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryPage.ProtoReflect.Descriptor instead.
 func (*QueryPage) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_query_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *QueryPage) GetHorizon() uint64 {
@@ -694,6 +751,13 @@ func (x *QueryPage) GetIsReversed() bool {
 	return false
 }
 
+func (x *QueryPage) GetSplitKeys() [][]byte {
+	if x != nil {
+		return x.SplitKeys
+	}
+	return nil
+}
+
 // BlockStamp is what the transactions of a block share.
 type BlockStamp struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -709,7 +773,7 @@ type BlockStamp struct {
 
 func (x *BlockStamp) Reset() {
 	*x = BlockStamp{}
-	mi := &file_cordon_v1_query_proto_msgTypes[8]
+	mi := &file_cordon_v1_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +785,7 @@ func (x *BlockStamp) String() string {
 func (*BlockStamp) ProtoMessage() {}
 
 func (x *BlockStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_query_proto_msgTypes[8]
+	mi := &file_cordon_v1_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +798,7 @@ func (x *BlockStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockStamp.ProtoReflect.Descriptor instead.
 func (*BlockStamp) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_query_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BlockStamp) GetTimestampNs() int64 {
@@ -778,7 +842,7 @@ type Author struct {
 
 func (x *Author) Reset() {
 	*x = Author{}
-	mi := &file_cordon_v1_query_proto_msgTypes[9]
+	mi := &file_cordon_v1_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +854,7 @@ func (x *Author) String() string {
 func (*Author) ProtoMessage() {}
 
 func (x *Author) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_query_proto_msgTypes[9]
+	mi := &file_cordon_v1_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +867,7 @@ func (x *Author) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Author.ProtoReflect.Descriptor instead.
 func (*Author) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_query_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Author) GetCompany() uint32 {
@@ -843,7 +907,7 @@ type BlockSummary struct {
 
 func (x *BlockSummary) Reset() {
 	*x = BlockSummary{}
-	mi := &file_cordon_v1_query_proto_msgTypes[10]
+	mi := &file_cordon_v1_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +919,7 @@ func (x *BlockSummary) String() string {
 func (*BlockSummary) ProtoMessage() {}
 
 func (x *BlockSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_query_proto_msgTypes[10]
+	mi := &file_cordon_v1_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +932,7 @@ func (x *BlockSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockSummary.ProtoReflect.Descriptor instead.
 func (*BlockSummary) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_query_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BlockSummary) GetHeight() uint64 {
@@ -922,17 +986,21 @@ const file_cordon_v1_query_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"?\n" +
 	"\tScanQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\fR\x05startJ\x04\b\x03\x10\x04\",\n" +
+	"\x05start\x18\x02 \x01(\fR\x05startJ\x04\b\x03\x10\x06\",\n" +
 	"\tScanOrder\x12\x1f\n" +
 	"\vis_reversed\x18\x03 \x01(\bR\n" +
-	"isReversed\" \n" +
+	"isReversed\">\n" +
+	"\tScanRange\x12\x10\n" +
+	"\x03end\x18\x04 \x01(\fR\x03end\x12\x1f\n" +
+	"\vsplit_count\x18\x05 \x01(\rR\n" +
+	"splitCount\" \n" +
 	"\fHistoryQuery\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"9\n" +
 	"\tFeedQuery\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\"7\n" +
 	"\fOutcomeQuery\x12'\n" +
-	"\x0fidempotency_key\x18\x01 \x01(\fR\x0eidempotencyKey\"\x81\x04\n" +
+	"\x0fidempotency_key\x18\x01 \x01(\fR\x0eidempotencyKey\"\xa0\x04\n" +
 	"\tQueryPage\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\x12!\n" +
@@ -950,7 +1018,9 @@ const file_cordon_v1_query_proto_rawDesc = "" +
 	"\rkey_ownership\x18\f \x01(\x0e2\x17.cordon.v1.KeyOwnershipR\fkeyOwnership\x12#\n" +
 	"\rmessage_paths\x18\r \x03(\fR\fmessagePaths\x12\x1f\n" +
 	"\vis_reversed\x18\x18 \x01(\bR\n" +
-	"isReversed\"\xcc\x01\n" +
+	"isReversed\x12\x1d\n" +
+	"\n" +
+	"split_keys\x18\x19 \x03(\fR\tsplitKeys\"\xcc\x01\n" +
 	"\n" +
 	"BlockStamp\x12!\n" +
 	"\ftimestamp_ns\x18\x01 \x01(\x03R\vtimestampNs\x121\n" +
@@ -985,32 +1055,33 @@ func file_cordon_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_cordon_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_cordon_v1_query_proto_goTypes = []any{
 	(KeyOwnership)(0),    // 0: cordon.v1.KeyOwnership
 	(*Query)(nil),        // 1: cordon.v1.Query
 	(*GetQuery)(nil),     // 2: cordon.v1.GetQuery
 	(*ScanQuery)(nil),    // 3: cordon.v1.ScanQuery
 	(*ScanOrder)(nil),    // 4: cordon.v1.ScanOrder
-	(*HistoryQuery)(nil), // 5: cordon.v1.HistoryQuery
-	(*FeedQuery)(nil),    // 6: cordon.v1.FeedQuery
-	(*OutcomeQuery)(nil), // 7: cordon.v1.OutcomeQuery
-	(*QueryPage)(nil),    // 8: cordon.v1.QueryPage
-	(*BlockStamp)(nil),   // 9: cordon.v1.BlockStamp
-	(*Author)(nil),       // 10: cordon.v1.Author
-	(*BlockSummary)(nil), // 11: cordon.v1.BlockSummary
-	(*VectorDelta)(nil),  // 12: cordon.v1.VectorDelta
+	(*ScanRange)(nil),    // 5: cordon.v1.ScanRange
+	(*HistoryQuery)(nil), // 6: cordon.v1.HistoryQuery
+	(*FeedQuery)(nil),    // 7: cordon.v1.FeedQuery
+	(*OutcomeQuery)(nil), // 8: cordon.v1.OutcomeQuery
+	(*QueryPage)(nil),    // 9: cordon.v1.QueryPage
+	(*BlockStamp)(nil),   // 10: cordon.v1.BlockStamp
+	(*Author)(nil),       // 11: cordon.v1.Author
+	(*BlockSummary)(nil), // 12: cordon.v1.BlockSummary
+	(*VectorDelta)(nil),  // 13: cordon.v1.VectorDelta
 }
 var file_cordon_v1_query_proto_depIdxs = []int32{
 	2,  // 0: cordon.v1.Query.get:type_name -> cordon.v1.GetQuery
 	3,  // 1: cordon.v1.Query.scan:type_name -> cordon.v1.ScanQuery
-	5,  // 2: cordon.v1.Query.history:type_name -> cordon.v1.HistoryQuery
-	6,  // 3: cordon.v1.Query.feed:type_name -> cordon.v1.FeedQuery
-	7,  // 4: cordon.v1.Query.outcome:type_name -> cordon.v1.OutcomeQuery
-	9,  // 5: cordon.v1.QueryPage.blocks:type_name -> cordon.v1.BlockStamp
-	10, // 6: cordon.v1.QueryPage.authors:type_name -> cordon.v1.Author
+	6,  // 2: cordon.v1.Query.history:type_name -> cordon.v1.HistoryQuery
+	7,  // 3: cordon.v1.Query.feed:type_name -> cordon.v1.FeedQuery
+	8,  // 4: cordon.v1.Query.outcome:type_name -> cordon.v1.OutcomeQuery
+	10, // 5: cordon.v1.QueryPage.blocks:type_name -> cordon.v1.BlockStamp
+	11, // 6: cordon.v1.QueryPage.authors:type_name -> cordon.v1.Author
 	0,  // 7: cordon.v1.QueryPage.key_ownership:type_name -> cordon.v1.KeyOwnership
-	12, // 8: cordon.v1.BlockStamp.vector_delta:type_name -> cordon.v1.VectorDelta
+	13, // 8: cordon.v1.BlockStamp.vector_delta:type_name -> cordon.v1.VectorDelta
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -1037,7 +1108,7 @@ func file_cordon_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_query_proto_rawDesc), len(file_cordon_v1_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

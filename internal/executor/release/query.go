@@ -52,6 +52,9 @@ func interleaveClients(height uint64, queries []*apply.Answer) []*apply.Answer {
 // blocks are then stored, later ones execute meanwhile, and only the replying company does the work.
 func (b *Builder) answerQueries(header *ledger.Header, queries []*apply.Answer) (err error) {
 	budget := query.NewBudget(len(queries))
+	if header.GetRules().ScalesQueryBudget {
+		budget.AddSectionBytes(int(header.Sections[b.Cluster.Shard].ByteCount) + int(header.Sections[len(header.Sections)-1].ByteCount))
+	}
 	var reserve *query.Budget
 	if header.GetRules().InterleavesQueries && len(queries) > 1 {
 		queries = interleaveClients(header.Height, queries)
@@ -65,7 +68,7 @@ func (b *Builder) answerQueries(header *ledger.Header, queries []*apply.Answer) 
 		}
 		source := query.Source{
 			Storage: storage, Horizon: header.FirstPosition - 1, TimestampNs: header.TimestampNs, KeyOwnership: header.GetKeyOwnership(),
-			HasReverseScans: header.GetRules().HasReverseScans,
+			HasReverseScans: header.GetRules().HasReverseScans, HasScanRanges: header.GetRules().HasScanRanges,
 		}
 		if index, isDependency := header.FindDependency(ledger.CollectionID(request.Collection)); isDependency {
 			storage.collection, source.Horizon = b.Directory.FindCollection(
