@@ -167,6 +167,14 @@ func TestReplacedMachineDecryptsNoLaterUpdate(t *testing.T) {
 		if _, err := require.Value(envelope.Load(filepath.Join(c.root, "later", node))).Open(retired); !errors.Is(err, envelope.ErrOtherKey) {
 			t.Errorf("the retired machine of %s opens its successor's update with the error %v", node, err)
 		}
+		// Even in plaintext, the update does not fit the keys of a retired orderer or executor.
+		if cause := map[string]string{firstOrderer: "signing key is retired", firstExecutor: "it was replaced"}[node]; cause != "" {
+			retiredPath, plaintextPath := filepath.Join(c.root, "retired", "config.json"), filepath.Join(c.root, "plaintext")
+			c.requireNoError(config.SaveNodeConfig(retiredPath, retired))
+			c.saveUnencrypted(plaintextPath, c.readUpdate(filepath.Join(c.root, "later", node)))
+			_, err := update.Apply(t.Context(), retiredPath, plaintextPath)
+			c.requireError(err, cause)
+		}
 		for _, name := range c.listBundledNodes() {
 			c.requireNoError(c.applyUpdate("later", name))
 		}
