@@ -45,6 +45,7 @@ func listCalls(body *wire.Transaction) func(yield func(*wire.Call) bool) {
 
 // bindCalls gives each call of body the version and the keys that it had at position, and encodes it.
 func (c *collectionState) bindCalls(body *wire.Transaction, snapshot *contractSnapshot, position uint64) (*contract.Transaction, error) {
+	needsDiscovery := false
 	for call := range listCalls(body) {
 		version := snapshot.findVersion(call.Contract, position)
 		if version == nil {
@@ -54,12 +55,18 @@ func (c *collectionState) bindCalls(body *wire.Transaction, snapshot *contractSn
 		if program == nil {
 			return nil, errProgramNotCached
 		}
-		if err := contract.DeclareCallKeys(call, program, c.Name, c.resolveSource); err != nil {
+		hasPrefixes, err := contract.DeclareCallKeys(call, program, c.Name, c.resolveSource)
+		if err != nil {
 			return nil, err
 		}
-		call.Version = version.Number
+		call.Version, needsDiscovery = version.Number, needsDiscovery || hasPrefixes
 	}
-	return encodeBody(body)
+	encoding, err := encodeBody(body)
+	if err == nil {
+		// A replaced version does not execute, so its static encoding suffices.
+		encoding.NeedsDiscovery = needsDiscovery && position == latestPosition
+	}
+	return encoding, err
 }
 
 // encodeRejectedCall returns the encoding that makes the executors record a final refusal of body, which the installed
@@ -112,7 +119,7 @@ func (c *call) setCalls(body *wire.Transaction) (err error) {
 	if c.target.canUseSnapshot(snapshot, time.Time{}) {
 		c.transaction, err = c.target.bindCalls(body, snapshot, latestPosition)
 		// A read-only encoding checks no record, so it would miss the outcome under a replaced version.
-		if err == nil && (c.hasFreshKey || !c.transaction.IsReadOnly() || len(snapshot.listEarlierPositions(body)) == 0) {
+		if err == nil && !c.transaction.NeedsDiscovery && (c.hasFreshKey || !c.transaction.IsReadOnly() || len(snapshot.listEarlierPositions(body)) == 0) {
 			c.snapshotPosition = snapshot.position
 			return nil
 		}
@@ -145,7 +152,7 @@ func (r *resolver) followUpgrades() (*Receipt, error) {
 		if err != nil {
 			return nil, r.convertError(err)
 		}
-		r.snapshotPosition = snapshot.position
+		r.snapshot = snapshot
 		if receipt, err := r.checkRefusal(body, snapshot); receipt != nil || err != nil {
 			return receipt, err
 		}

@@ -73,13 +73,26 @@ func (c *Client) Evaluate(ctx context.Context, selection EvaluationQuery, operat
 		return nil, err
 	}
 	call := reader.call
-	call.Position, call.TimestampNs, call.Caller.Company = state.position+1, cmp.Or(selection.Time, time.Now()).UnixNano(), c.GetCompany()
-	call.Caller.Client, call.Caller.Roles = c.identity.DescribeCaller(time.Now(), run.source.Collection, run.target.Collection)
+	call.Position, call.TimestampNs, call.Caller = state.position+1, cmp.Or(selection.Time, time.Now()).UnixNano(), c.describeCaller(run.source, run.target)
+	// Each prefix is also a static key, so state has the position of every collection that a discovered key can be in.
+	cache := evaluation.NewCache(queryReader{ctx, c, func(collection string) Query {
+		position := state.position
+		if collection != "" {
+			position = state.dependencyPositions[collection]
+		}
+		return Query{Collection: cmp.Or(collection, selection.Collection), Via: run.target.Name, At: &position}
+	}})
+	if state.hasPrefixes {
+		state.keyFailure = cache.PrefetchDiscovered(state.programs[operation.key], call)
+	}
 	var result evaluation.Result
 	if state.keyFailure != nil {
 		result = evaluation.ConvertFailure(state.keyFailure)
 	} else {
-		result = evaluation.Run(state.programs, operation.key, &call, state.records)
+		result = evaluation.Run(state.programs, operation.key, &call, state.records, cache)
+	}
+	if cache.Err != nil {
+		return nil, cache.Err
 	}
 	if call.HasReadTime && selection.At != nil && selection.Time.IsZero() {
 		return nil, newInvalidQueryError(errors.New("the call reads ctx.time, so an evaluation at a position also needs a time"))

@@ -55,8 +55,9 @@ type evaluationState struct {
 	version             *wire.ContractVersion
 	programs            map[string]*script.Program
 	// keyFailure is the error of the key function. Without it, records is aligned with the declared keys.
-	keyFailure *script.Error
-	records    []evaluation.Record
+	keyFailure  *script.Error
+	records     []evaluation.Record
+	hasPrefixes bool
 	// hasOwnRecords is set if position is that of a read. lastWritePosition is the highest one of those records.
 	hasOwnRecords     bool
 	lastWritePosition uint64
@@ -171,8 +172,9 @@ func (r *evaluationReader) loadPrograms(ctx context.Context, position uint64, ve
 
 // readRecords reads the keys that program declares, in the contract's own collection as of at. It reads the collections concurrently.
 func (r *evaluationReader) readRecords(ctx context.Context, program *script.Program, at *uint64) (*evaluationState, error) {
-	keys, failure := program.DeclareKeys(new(r.call), &script.Budget{Steps: script.MaxSteps})
-	state := &evaluationState{keyFailure: failure, records: make([]evaluation.Record, len(keys)), dependencyPositions: map[string]uint64{}}
+	call := r.call
+	keys, failure := program.DeclareKeys(&call, &script.Budget{Steps: script.MaxSteps})
+	state := &evaluationState{keyFailure: failure, hasPrefixes: failure == nil && call.HasPrefixes, records: make([]evaluation.Record, len(keys)), dependencyPositions: map[string]uint64{}}
 	recordsByCollection := map[string][]*evaluation.Record{}
 	for index, key := range keys {
 		if state.records[index].Key = key; key.Channel == "" {

@@ -73,6 +73,8 @@ const (
 	ReasonCertificateRevoked Reason = "certificate_revoked"
 	// ReasonBlockStepsExhausted means that a call needed more steps than its last submission had.
 	ReasonBlockStepsExhausted Reason = "block_steps_exhausted"
+	// ReasonKeysNotDiscovered means that the last attempt of a call lacked a key under one of its permitted prefixes.
+	ReasonKeysNotDiscovered Reason = "keys_not_discovered"
 	// ReasonDependencyPending means a read of a new collection before all members have updated their nodes.
 	ReasonDependencyPending Reason = "dependency_pending"
 	// ReasonDependencyClosed means a read of a collection that is closed, or that a member of the reading one has left.

@@ -34,8 +34,8 @@ type resolver struct {
 	wasValid bool
 	// ownOutcomeReason is that of the last result which stated that another encoding may have executed, or "".
 	ownOutcomeReason Reason
-	// snapshotPosition is that of the contractSnapshot in use, or zero.
-	snapshotPosition uint64
+	// snapshot is the one in use, or nil.
+	snapshot *contractSnapshot
 	// uncheckedRefusal is a refusal whose versions have yet to be compared with the installed ones, or nil.
 	uncheckedRefusal *encodingRefusal
 	// keyRecordSteps holds the claims and fences that were started.
@@ -148,11 +148,22 @@ func (r *resolver) submitEncoding(encoding *contract.Transaction, use keyUse) Re
 	if result.Err = r.moveToQueue(r.call.target.getHomeQueue(encoding)); result.Err != nil {
 		return result
 	}
+	if encoding.NeedsDiscovery {
+		result = r.sendWithDiscovery(encoding, r.snapshot, use)
+	} else {
+		result = r.sendEncoding(encoding, use)
+	}
+	r.noteResult(encoding, result)
+	return result
+}
+
+func (r *resolver) sendEncoding(encoding *contract.Transaction, use keyUse) (result Result) {
 	step := r.newStep(encoding)
-	step.sentAt, step.keyClaimedAt, step.snapshotPosition = r.sentAt, use.claimedAt, r.snapshotPosition
+	if step.sentAt, step.keyClaimedAt = r.sentAt, use.claimedAt; r.snapshot != nil {
+		step.snapshotPosition = r.snapshot.position
+	}
 	result.Receipt, result.Err = step.waitForResult()
 	r.sentAt = step.sentAt
-	r.noteResult(encoding, result)
 	return result
 }
 

@@ -69,10 +69,17 @@ func buildBody(target *collectionState, transaction Transaction) (*wire.Transact
 
 // encodeBody validates body, and shares no memory with it.
 func encodeBody(body *wire.Transaction) (*contract.Transaction, error) {
-	if size := body.SizeVT(); size > submission.MaxPayloadBytes {
-		return nil, fmt.Errorf("transaction of %d bytes exceeds %d", size, submission.MaxPayloadBytes)
+	if err := checkPayloadSize(body.SizeVT()); err != nil {
+		return nil, err
 	}
 	return contract.Parse(wire.Encode(body))
+}
+
+func checkPayloadSize(byteCount int) error {
+	if byteCount > submission.MaxPayloadBytes {
+		return fmt.Errorf("transaction of %d bytes exceeds %d", byteCount, submission.MaxPayloadBytes)
+	}
+	return nil
 }
 
 // encode returns the operation with source as the ID of the collection that it reads.

@@ -32,6 +32,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [Contract steps are declared](declared-steps.md)
 - [Calls run in parallel](parallel-calls.md)
 - [Evaluating a call in the client](evaluation.md)
+- [Keys that depend on records](discovered-keys.md)
 - [Loads and files](bulk-data.md)
 - [Predicting the size of a result](result-reservations.md)
 - [One rule for flow control](flow-control.md)

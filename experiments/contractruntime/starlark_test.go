@@ -138,3 +138,7 @@ func BenchmarkMeteringGaps(b *testing.B) {
 func (constantRecords) SendMessage(int, script.Key, []byte) script.SentEvent {
 	return script.SentEvent{}
 }
+
+func (constantRecords) BindDiscoveredKey(script.Key, int) (int, error) {
+	return 0, script.ErrKeyNotListed
+}

@@ -54,6 +54,7 @@ func (t *Transaction) Approve(env *Environment, earlier EarlierWrites) Effect {
 	})
 	budget.UsesFormat1Dialect, budget.AllowsLossyJSON = hasFormat1Rules, hasFormat1Rules
 	budget.UsesFormat2Dialect = !env.Rules.HasMessages || !env.Rules.HasPermissions
+	budget.UsesFormat4Dialect = !env.Rules.HasDiscoveredKeys
 	budget.Consume(ApprovalSteps + len(r.encodedManifest)/8)
 	program, failure := Compile(name, source, &budget)
 	if env.setBudget(budget); failure != nil {

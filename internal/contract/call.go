@@ -3,6 +3,7 @@ package contract
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"pinegate.example/cordon/internal/channel"
 	"pinegate.example/cordon/internal/contract/script"
@@ -17,16 +18,17 @@ const eventChargeBytes = 20
 type ResolveFunc func(name string) (ledger.CollectionID, error)
 
 // DeclareCallKeys sets the keys of call, in the named collection, by running the key function of program.
-func DeclareCallKeys(call *wire.Call, program *script.Program, collection string, resolve ResolveFunc) error {
+// hasPrefixes is set if the call may need discovered keys too.
+func DeclareCallKeys(call *wire.Call, program *script.Program, collection string, resolve ResolveFunc) (hasPrefixes bool, _ error) {
 	if call.Function == DeliveryFunction || call.Function == DepartureFunction {
-		return declareDeliveryKeys(call, program, collection, resolve)
+		return false, declareDeliveryKeys(call, program, collection, resolve)
 	}
-	keys, failure := program.DeclareKeys(
-		&script.Call{Collection: collection, Function: call.Function, Arguments: call.Arguments}, &script.Budget{Steps: script.MaxSteps})
+	input := &script.Call{Collection: collection, Function: call.Function, Arguments: call.Arguments}
+	keys, failure := program.DeclareKeys(input, &script.Budget{Steps: script.MaxSteps})
 	if failure != nil {
-		return failure
+		return false, failure
 	}
-	return setCallKeys(call, program, keys, nil, resolve)
+	return input.HasPrefixes, setCallKeys(call, program, keys, nil, resolve)
 }
 
 // setCallKeys gives call the keys of its function, and then messageKeys.
@@ -176,6 +178,7 @@ func (e *execution) runCall(call *wire.Call, input script.Call, references []uin
 	*records = callRecords{
 		call: call, registry: e.Registry, program: e.Registry.installed[call.Contract].program, values: records.values[:0], input: input,
 		rules: e.Rules, settledNonce: e.settledNonce, callingCompany: e.Caller.GetCompany(),
+		discovery: e.discovery, keys: e.keys, records: e.records, references: slices.Clip(references),
 	}
 	for _, reference := range references {
 		records.values = append(records.values, e.records[reference])
@@ -188,7 +191,7 @@ func (e *execution) runCall(call *wire.Call, input script.Call, references []uin
 	if e.setBudget(budget); failure != nil {
 		return nil, failure
 	}
-	for index, reference := range references {
+	for index, reference := range records.references {
 		e.records[reference] = records.values[index]
 	}
 	for _, emitted := range events {
@@ -219,6 +222,9 @@ func (env *Environment) convertFailure(failure *script.Error, reason wire.Reason
 	if failure.Kind == script.KindStepLimit && env.Steps < script.MaxSteps {
 		return buildStepShortage()
 	}
+	if failure.Kind == script.KindKeyNotListed {
+		return &wire.Result{Verdict: wire.Verdict_VERDICT_NOT_EXECUTED, Reason: wire.Reason_REASON_KEYS_NOT_DISCOVERED}
+	}
 	if failure.Kind == script.KindRefusal && reason == wire.Reason_REASON_CONTRACT_FAILED {
 		reason = wire.Reason_REASON_CONTRACT_REFUSED
 	}
@@ -239,6 +245,13 @@ type callRecords struct {
 	program  *script.Program
 	values   []*wire.Value
 	input    script.Call
+	// discovery, keys and records are those of the execution. references is aligned with values, and both grow with each discovered key.
+	discovery  *discovery
+	keys       []Key
+	records    []*wire.Value
+	references []uint16
+	// indexByReference is the inverse of references. It is nil until the call uses a discovered key.
+	indexByReference map[uint16]int
 	// rules, settledNonce and callingCompany are those of the Environment.
 	rules          *ledger.Rules
 	settledNonce   []byte
@@ -287,7 +300,7 @@ func (r *callRecords) hasKeys(keys []script.Key) bool {
 }
 
 func (r *callRecords) GetRecord(index int) (data []byte, exists bool) {
-	r.hasReadRecord = r.hasReadRecord || getKeyCollection(r.call, index) != messageCollection
+	r.hasReadRecord = r.hasReadRecord || index >= len(r.call.Keys) || getKeyCollection(r.call, index) != messageCollection
 	return r.values[index].GetData(), r.values[index].GetExists()
 }
 

@@ -64,7 +64,10 @@ func (c *testChain) install(name, source string) *wire.Result {
 
 // execute describes the result of list on initialRecords: the values and writes, or the refusal.
 func (c *testChain) execute(t *testing.T, list ...*wire.Operation) string {
-	transaction := parseOperations(t, list)
+	return c.describeExecution(parseOperations(t, list))
+}
+
+func (c *testChain) describeExecution(transaction *Transaction) string {
 	result, writes := transaction.Execute(&c.env, loadValues(transaction))
 	if result.Verdict != wire.Verdict_VERDICT_APPLIED {
 		return fmt.Sprintf("%v %s", result.Reason, result.Message)

@@ -85,7 +85,7 @@ func (t *Transaction) Execute(env *Environment, values []*wire.Value) (*wire.Res
 		}
 	}
 	env.records = append(env.records[:0], values...)
-	state := execution{Environment: env, keys: t.Keys, records: env.records, references: t.references}
+	state := execution{Environment: env, discovery: t.discovery, keys: t.Keys, records: env.records, references: t.references}
 	result := &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED}
 	for index, operation := range t.operations {
 		env.callRecords.hasBoundKeys = false
@@ -134,8 +134,9 @@ func (e *Environment) collectWrites(before []*wire.Value) (byteCount int) {
 // execution is the private copy of the records that the operations modify.
 type execution struct {
 	*Environment
-	keys    []Key
-	records []*wire.Value
+	discovery *discovery
+	keys      []Key
+	records   []*wire.Value
 	// references holds the key indexes of the operations that have not run.
 	references    []uint16
 	returnedBytes int

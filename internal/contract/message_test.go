@@ -77,7 +77,7 @@ func newChannelEnds(t *testing.T) (source, destination *channelEnd) {
 func (c *channelEnd) buildCall(function string, arguments any) *wire.Call {
 	installed := c.env.Registry.installed["bank"]
 	call := &wire.Call{Contract: "bank", Version: installed.version, Function: function, Arguments: require.Value(json.Marshal(arguments))}
-	_ = DeclareCallKeys(call, installed.program, "", nil) // A forged call is sent without keys.
+	_, _ = DeclareCallKeys(call, installed.program, "", nil) // A forged call is sent without keys.
 	return call
 }
 

@@ -30,15 +30,23 @@ func Parse(encoded []byte) (*Transaction, error) {
 		}
 		return parseClaim(encoded)
 	}
-	if err == nil && t.hasCall {
+	if errors.Is(err, errUnknownOperation) {
+		return parseWithDiscoveredKeys(encoded, err)
+	}
+	if err == nil {
+		t.setCallDigests()
+	}
+	return t, err
+}
+
+// setCallDigests sets the fields that format 1 lacks.
+func (t *Transaction) setCallDigests() {
+	if t.hasCall {
 		digest := computeUnboundDigest(t.IdempotencyKey, t.operations)
 		isUnboundCall := func(o *wire.Operation) bool { return o.GetCall() != nil && o.GetCall().Version == 0 }
 		t.UnboundDigest, t.hasUnboundCall = digest[:], slices.ContainsFunc(t.operations, isUnboundCall)
 	}
-	if err == nil {
-		t.Canonical = t.computeCanonicalDigests()
-	}
-	return t, err
+	t.Canonical = t.computeCanonicalDigests()
 }
 
 // parseTransaction decodes knownFields, which is encoded without the fields that its format ignores.
@@ -200,7 +208,7 @@ func (t *Transaction) declareOperation(operation *wire.Operation) error {
 	case *wire.Operation_Call:
 		return t.declareCall(kind.Call)
 	default:
-		return errors.New("unknown operation")
+		return errUnknownOperation
 	}
 }
 

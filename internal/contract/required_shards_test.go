@@ -28,7 +28,7 @@ func (c *testChain) requireShards(t *testing.T, expected uint64, before, after [
 	t.Helper()
 	installed := c.env.Registry.installed["c"]
 	call := &wire.Call{Contract: "c", Version: installed.version, Function: "f", Arguments: []byte("null")}
-	require.NoError(t, DeclareCallKeys(call, installed.program, "own", nil))
+	require.Value(DeclareCallKeys(call, installed.program, "own", nil))
 	transaction := parseOperations(t, append(append(before, &wire.Operation{Kind: &wire.Operation_Call{Call: call}}), after...))
 	for _, registry := range []*Registry{c.env.Registry, require.Value(newTestChain().env.Registry.Reload(c.loadRecord))} {
 		env := c.env

@@ -90,7 +90,7 @@ func (t *Transaction) listStageablePuts() []*wire.Put {
 
 // Stage returns the staged form of t, or nil if it has none. The result depends only on t.Encoded.
 func (t *Transaction) Stage() *Transaction {
-	if len(t.Encoded) < minStagedBytes || t.Staging != nil {
+	if len(t.Encoded) < minStagedBytes || t.Staging != nil || t.HasDiscoveredKeys() {
 		return nil
 	}
 	var entries []byte

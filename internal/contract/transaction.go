@@ -56,6 +56,8 @@ type Transaction struct {
 	UsesMessages bool
 	// QueriesContracts is set if Query reads the manifest or sources.
 	QueriesContracts bool
+	// NeedsDiscovery is set by a client whose calls permit prefixes. Parse does not set it.
+	NeedsDiscovery bool
 	// HasPurge is set if one of Keys is purged.
 	HasPurge bool
 	// At most one of these is set. The transaction then has no operations, and is not for Execute.
@@ -76,6 +78,8 @@ type Transaction struct {
 	hasCall    bool
 	// hasUnboundCall is never set in format 1.
 	hasUnboundCall bool
+	// discovery is nil unless the transaction lists discovered keys. Canonical and UnboundDigest do not cover them.
+	discovery *discovery
 	// keyIndexes is set only while a transaction with many keys is parsed.
 	keyIndexes keyTable
 
@@ -91,7 +95,7 @@ type Transaction struct {
 func ComputeDigest(encoded []byte) ledger.Hash { return ledger.ComputeHash("transaction", encoded) }
 
 func (t *Transaction) findFirstWrite() int {
-	return slices.IndexFunc(t.Keys, func(key Key) bool { return key.IsWritten })
+	return slices.IndexFunc(t.getStaticKeys(), func(key Key) bool { return key.IsWritten })
 }
 
 // IsReadOnly reports whether the transaction has no write, approval, fence, claim or unbound call, and so has no outcome record.
@@ -122,7 +126,7 @@ func (t *Transaction) HasUnboundCall() bool { return t.hasUnboundCall }
 func (t *Transaction) IsMetered() bool { return t.hasCall || t.Approval != nil || t.Inspection != nil }
 
 // Locate returns the shard that replies to the transaction, which is that of
-// its first written key or else of its first key, and whether any of its keys,
+// its first static written key or else of its first key, and whether any of its keys,
 // those of dependencies included, lies on another shard. Without keys it is the
 // shard of the idempotency key. A transaction with an unbound call spans all shards.
 func (t *Transaction) Locate(shardCount int) (homeShard int, isCrossShard bool) {
@@ -162,8 +166,9 @@ func (t *Transaction) ComputeOutcomeShards(shardCount int) (stored, checked uint
 	}
 	homeShard, _ := t.Locate(shardCount)
 	checked = 1 << homeShard
-	for index := range t.Keys {
-		if key := &t.Keys[index]; key.IsOverwritten {
+	keys := t.getStaticKeys()
+	for index := range keys {
+		if key := &keys[index]; key.IsOverwritten {
 			stored |= 1 << key.ShardHash.GetShard(shardCount)
 		} else if key.IsWritten {
 			checked |= 1 << key.ShardHash.GetShard(shardCount)

@@ -199,6 +199,8 @@ type Rules struct {
 	SendsOnlyFromMajority bool
 	// HasReverseScans: a scan can ask for descending keys.
 	HasReverseScans bool
+	// HasDiscoveredKeys: a contract can permit prefixes, and a transaction can list keys under them.
+	HasDiscoveredKeys bool
 	// QueriesContracts: a get can read the manifest and the sources of the contracts, also those of a dependency.
 	QueriesContracts bool
 	// HasScanRanges: a scan can name an end, and ask for keys that divide its remainder into pages.

@@ -17,6 +17,7 @@ func buildFormat5Rules() Rules {
 
 	// Contracts.
 	rules.HasScanRanges = true
+	rules.HasDiscoveredKeys = true
 	rules.QueriesContracts = true
 	rules.SendsOnlyFromMajority = true
 

@@ -141,7 +141,7 @@ func (c *Channel) submitRequest(company ledger.CompanyID, end int, body *wire.Tr
 // submitCall requires that the call applies, unless a closure or a removal explains its refusal.
 func (c *Channel) submitCall(company ledger.CompanyID, end int, function string, arguments []byte, onApplied func()) {
 	call, name := &wire.Call{Contract: c.name, Version: 1, Function: function, Arguments: arguments}, c.Collections[end].Name
-	if err := contract.DeclareCallKeys(call, c.programs[end], name, nil); err != nil {
+	if _, err := contract.DeclareCallKeys(call, c.programs[end], name, nil); err != nil {
 		c.world.ReportViolation("declare the keys of %s in %s: %w", function, name, err)
 		return
 	}

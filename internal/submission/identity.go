@@ -73,12 +73,10 @@ func (i *Identity) ListCredentials(collection *ledger.Collection, now time.Time)
 	return indexes
 }
 
-// DescribeCaller returns the client name and the roles that a contract sees, from the credential for the first of collections that has one.
-func (i *Identity) DescribeCaller(now time.Time, collections ...*ledger.Collection) (clientName string, roles []string) {
-	for _, collection := range collections {
-		if indexes := i.ListCredentials(collection, now); len(indexes) > 0 {
-			return i.credentials[indexes[0]].ClientName, i.credentials[indexes[0]].roles
-		}
+// DescribeCaller returns the client name and the roles that a contract in collection sees, or none without a credential for it.
+func (i *Identity) DescribeCaller(collection *ledger.Collection, now time.Time) (clientName string, roles []string) {
+	if indexes := i.ListCredentials(collection, now); len(indexes) > 0 {
+		return i.credentials[indexes[0]].ClientName, i.credentials[indexes[0]].roles
 	}
 	return "", nil
 }

@@ -174,6 +174,7 @@ func (o *Opened) Admit(index int, header *ledger.Header) wire.Reason {
 	case transaction == nil, transaction.Claim != nil && !header.GetRules().OwnsIdempotencyKeys,
 		transaction.UsesMessages && !header.GetRules().HasMessages, transaction.HasPurge && !header.GetRules().HasVersionRetention,
 		transaction.QueriesContracts && !header.GetRules().QueriesContracts,
+		transaction.HasDiscoveredKeys() && !header.GetRules().HasDiscoveredKeys,
 		o.isFeedQuery && transaction.Query.GetFeed() == nil && header.GetRules().MarksFeedQueries:
 		return wire.Reason_REASON_MALFORMED
 	case header.IsExpired(envelope):

@@ -115,7 +115,8 @@ func VerifyProof(directory *ledger.Directory, encoded []byte) (*Disclosed, error
 	if err != nil {
 		return nil, err
 	}
-	if !disclosed.isRequestReliable(kind) {
+	// The discovered keys are no part of the request, since every list that lets the calls execute gives the same result.
+	if disclosed.Transaction = contract.RemoveDiscoveredKeys(disclosed.Transaction); !disclosed.isRequestReliable(kind) {
 		disclosed.ClientKey, disclosed.Transaction = nil, nil
 		disclosed.IsRequestWithheld = isPartOpened(proof.Parts[partRequest])
 	}

@@ -132,6 +132,8 @@ const (
 	Reason_REASON_HISTORY_PRUNED Reason = 61
 	// Since format 3: the members have not approved purges by the client's company.
 	Reason_REASON_PURGE_NOT_APPROVED Reason = 62
+	// Since format 5: a call has used a key under a permitted prefix that the transaction does not list.
+	Reason_REASON_KEYS_NOT_DISCOVERED Reason = 70
 )
 
 // Enum value maps for Reason.
@@ -171,6 +173,7 @@ var (
 		55:  "REASON_COLLECTION_CLOSED",
 		61:  "REASON_HISTORY_PRUNED",
 		62:  "REASON_PURGE_NOT_APPROVED",
+		70:  "REASON_KEYS_NOT_DISCOVERED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":             0,
@@ -207,6 +210,7 @@ var (
 		"REASON_COLLECTION_CLOSED":       55,
 		"REASON_HISTORY_PRUNED":          61,
 		"REASON_PURGE_NOT_APPROVED":      62,
+		"REASON_KEYS_NOT_DISCOVERED":     70,
 	}
 )
 
@@ -1211,7 +1215,7 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fVERDICT_APPLIED\x10\x01\x12\x13\n" +
 	"\x0fVERDICT_REFUSED\x10\x02\x12\x18\n" +
-	"\x14VERDICT_NOT_EXECUTED\x10\x03*\xcc\a\n" +
+	"\x14VERDICT_NOT_EXECUTED\x10\x03*\xec\a\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REASON_CONDITION_FAILED\x10\x01\x12\x18\n" +
@@ -1247,7 +1251,8 @@ const file_cordon_v1_reply_proto_rawDesc = "" +
 	"\x16REASON_KEY_NOT_CLAIMED\x10(\x12\x1c\n" +
 	"\x18REASON_COLLECTION_CLOSED\x107\x12\x19\n" +
 	"\x15REASON_HISTORY_PRUNED\x10=\x12\x1d\n" +
-	"\x19REASON_PURGE_NOT_APPROVED\x10>B'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\x19REASON_PURGE_NOT_APPROVED\x10>\x12\x1e\n" +
+	"\x1aREASON_KEYS_NOT_DISCOVERED\x10FB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_reply_proto_rawDescOnce sync.Once

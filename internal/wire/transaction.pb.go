@@ -635,6 +635,69 @@ func (*Operation_Copy) isOperation_Kind() {}
 
 func (*Operation_Call) isOperation_Kind() {}
 
+// DiscoveredKeys is the encoding of a transaction's last Operation, which then has no kind. Since format 5, it lists keys under
+// the prefixes that the calls permit. The three lists are aligned.
+type DiscoveredKeys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each key is a distinct key of the other operations, in the order of their first use, followed by a suffix.
+	PrefixIndexes []uint32 `protobuf:"varint,20,rep,packed,name=prefix_indexes,json=prefixIndexes,proto3" json:"prefix_indexes,omitempty"`
+	Suffixes      [][]byte `protobuf:"bytes,21,rep,name=suffixes,proto3" json:"suffixes,omitempty"`
+	Written       []bool   `protobuf:"varint,22,rep,packed,name=written,proto3" json:"written,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscoveredKeys) Reset() {
+	*x = DiscoveredKeys{}
+	mi := &file_cordon_v1_transaction_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscoveredKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscoveredKeys) ProtoMessage() {}
+
+func (x *DiscoveredKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_transaction_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscoveredKeys.ProtoReflect.Descriptor instead.
+func (*DiscoveredKeys) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DiscoveredKeys) GetPrefixIndexes() []uint32 {
+	if x != nil {
+		return x.PrefixIndexes
+	}
+	return nil
+}
+
+func (x *DiscoveredKeys) GetSuffixes() [][]byte {
+	if x != nil {
+		return x.Suffixes
+	}
+	return nil
+}
+
+func (x *DiscoveredKeys) GetWritten() []bool {
+	if x != nil {
+		return x.Written
+	}
+	return nil
+}
+
 // Get returns a record.
 type Get struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -646,7 +709,7 @@ type Get struct {
 
 func (x *Get) Reset() {
 	*x = Get{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[6]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +721,7 @@ func (x *Get) String() string {
 func (*Get) ProtoMessage() {}
 
 func (x *Get) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[6]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +734,7 @@ func (x *Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Get.ProtoReflect.Descriptor instead.
 func (*Get) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Get) GetCollection() uint64 {
@@ -699,7 +762,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[7]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +774,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[7]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +787,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Put) GetKey() []byte {
@@ -751,7 +814,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[8]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +826,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[8]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +839,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Delete) GetKey() []byte {
@@ -797,7 +860,7 @@ type Purge struct {
 
 func (x *Purge) Reset() {
 	*x = Purge{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[9]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +872,7 @@ func (x *Purge) String() string {
 func (*Purge) ProtoMessage() {}
 
 func (x *Purge) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[9]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +885,7 @@ func (x *Purge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Purge.ProtoReflect.Descriptor instead.
 func (*Purge) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Purge) GetKey() []byte {
@@ -845,7 +908,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[10]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +920,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[10]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +933,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Add) GetKey() []byte {
@@ -914,7 +977,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[11]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +989,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[11]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1002,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Transfer) GetSource() []byte {
@@ -977,7 +1040,7 @@ type Require struct {
 
 func (x *Require) Reset() {
 	*x = Require{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[12]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1052,7 @@ func (x *Require) String() string {
 func (*Require) ProtoMessage() {}
 
 func (x *Require) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[12]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1065,7 @@ func (x *Require) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Require.ProtoReflect.Descriptor instead.
 func (*Require) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Require) GetCollection() uint64 {
@@ -1052,7 +1115,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[13]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1127,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[13]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1140,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Copy) GetCollection() uint64 {
@@ -1116,7 +1179,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_cordon_v1_transaction_proto_msgTypes[14]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1191,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_transaction_proto_msgTypes[14]
+	mi := &file_cordon_v1_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1204,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Value) GetExists() bool {
@@ -1216,7 +1279,7 @@ const file_cordon_v1_transaction_proto_rawDesc = "" +
 	"\x06digest\x18\x06 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
 	"home_shard\x18\a \x01(\rR\thomeShard\x12\x17\n" +
-	"\ais_copy\x18\b \x01(\bR\x06isCopy\"\xdd\x02\n" +
+	"\ais_copy\x18\b \x01(\bR\x06isCopy\"\xe3\x02\n" +
 	"\tOperation\x12\"\n" +
 	"\x03get\x18\x01 \x01(\v2\x0e.cordon.v1.GetH\x00R\x03get\x12\"\n" +
 	"\x03put\x18\x02 \x01(\v2\x0e.cordon.v1.PutH\x00R\x03put\x12+\n" +
@@ -1226,7 +1289,11 @@ const file_cordon_v1_transaction_proto_rawDesc = "" +
 	"\arequire\x18\x06 \x01(\v2\x12.cordon.v1.RequireH\x00R\arequire\x12%\n" +
 	"\x04copy\x18\a \x01(\v2\x0f.cordon.v1.CopyH\x00R\x04copy\x12%\n" +
 	"\x04call\x18\b \x01(\v2\x0f.cordon.v1.CallH\x00R\x04callB\x06\n" +
-	"\x04kind\"7\n" +
+	"\x04kindJ\x04\b\x14\x10\x17\"m\n" +
+	"\x0eDiscoveredKeys\x12%\n" +
+	"\x0eprefix_indexes\x18\x14 \x03(\rR\rprefixIndexes\x12\x1a\n" +
+	"\bsuffixes\x18\x15 \x03(\fR\bsuffixes\x12\x18\n" +
+	"\awritten\x18\x16 \x03(\bR\awritten\"7\n" +
 	"\x03Get\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -1291,7 +1358,7 @@ func file_cordon_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_cordon_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_cordon_v1_transaction_proto_goTypes = []any{
 	(Condition)(0),           // 0: cordon.v1.Condition
 	(*CertifiedRequest)(nil), // 1: cordon.v1.CertifiedRequest
@@ -1300,35 +1367,36 @@ var file_cordon_v1_transaction_proto_goTypes = []any{
 	(*Transaction)(nil),      // 4: cordon.v1.Transaction
 	(*KeyClaim)(nil),         // 5: cordon.v1.KeyClaim
 	(*Operation)(nil),        // 6: cordon.v1.Operation
-	(*Get)(nil),              // 7: cordon.v1.Get
-	(*Put)(nil),              // 8: cordon.v1.Put
-	(*Delete)(nil),           // 9: cordon.v1.Delete
-	(*Purge)(nil),            // 10: cordon.v1.Purge
-	(*Add)(nil),              // 11: cordon.v1.Add
-	(*Transfer)(nil),         // 12: cordon.v1.Transfer
-	(*Require)(nil),          // 13: cordon.v1.Require
-	(*Copy)(nil),             // 14: cordon.v1.Copy
-	(*Value)(nil),            // 15: cordon.v1.Value
-	(*Approval)(nil),         // 16: cordon.v1.Approval
-	(*Inspection)(nil),       // 17: cordon.v1.Inspection
-	(*SignedRevocation)(nil), // 18: cordon.v1.SignedRevocation
-	(*Query)(nil),            // 19: cordon.v1.Query
-	(*Call)(nil),             // 20: cordon.v1.Call
+	(*DiscoveredKeys)(nil),   // 7: cordon.v1.DiscoveredKeys
+	(*Get)(nil),              // 8: cordon.v1.Get
+	(*Put)(nil),              // 9: cordon.v1.Put
+	(*Delete)(nil),           // 10: cordon.v1.Delete
+	(*Purge)(nil),            // 11: cordon.v1.Purge
+	(*Add)(nil),              // 12: cordon.v1.Add
+	(*Transfer)(nil),         // 13: cordon.v1.Transfer
+	(*Require)(nil),          // 14: cordon.v1.Require
+	(*Copy)(nil),             // 15: cordon.v1.Copy
+	(*Value)(nil),            // 16: cordon.v1.Value
+	(*Approval)(nil),         // 17: cordon.v1.Approval
+	(*Inspection)(nil),       // 18: cordon.v1.Inspection
+	(*SignedRevocation)(nil), // 19: cordon.v1.SignedRevocation
+	(*Query)(nil),            // 20: cordon.v1.Query
+	(*Call)(nil),             // 21: cordon.v1.Call
 }
 var file_cordon_v1_transaction_proto_depIdxs = []int32{
 	6,  // 0: cordon.v1.Transaction.operations:type_name -> cordon.v1.Operation
-	16, // 1: cordon.v1.Transaction.approval:type_name -> cordon.v1.Approval
-	17, // 2: cordon.v1.Transaction.inspection:type_name -> cordon.v1.Inspection
-	18, // 3: cordon.v1.Transaction.revocation:type_name -> cordon.v1.SignedRevocation
-	19, // 4: cordon.v1.Transaction.query:type_name -> cordon.v1.Query
-	7,  // 5: cordon.v1.Operation.get:type_name -> cordon.v1.Get
-	8,  // 6: cordon.v1.Operation.put:type_name -> cordon.v1.Put
-	9,  // 7: cordon.v1.Operation.delete:type_name -> cordon.v1.Delete
-	11, // 8: cordon.v1.Operation.add:type_name -> cordon.v1.Add
-	12, // 9: cordon.v1.Operation.transfer:type_name -> cordon.v1.Transfer
-	13, // 10: cordon.v1.Operation.require:type_name -> cordon.v1.Require
-	14, // 11: cordon.v1.Operation.copy:type_name -> cordon.v1.Copy
-	20, // 12: cordon.v1.Operation.call:type_name -> cordon.v1.Call
+	17, // 1: cordon.v1.Transaction.approval:type_name -> cordon.v1.Approval
+	18, // 2: cordon.v1.Transaction.inspection:type_name -> cordon.v1.Inspection
+	19, // 3: cordon.v1.Transaction.revocation:type_name -> cordon.v1.SignedRevocation
+	20, // 4: cordon.v1.Transaction.query:type_name -> cordon.v1.Query
+	8,  // 5: cordon.v1.Operation.get:type_name -> cordon.v1.Get
+	9,  // 6: cordon.v1.Operation.put:type_name -> cordon.v1.Put
+	10, // 7: cordon.v1.Operation.delete:type_name -> cordon.v1.Delete
+	12, // 8: cordon.v1.Operation.add:type_name -> cordon.v1.Add
+	13, // 9: cordon.v1.Operation.transfer:type_name -> cordon.v1.Transfer
+	14, // 10: cordon.v1.Operation.require:type_name -> cordon.v1.Require
+	15, // 11: cordon.v1.Operation.copy:type_name -> cordon.v1.Copy
+	21, // 12: cordon.v1.Operation.call:type_name -> cordon.v1.Call
 	0,  // 13: cordon.v1.Require.condition:type_name -> cordon.v1.Condition
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
@@ -1356,14 +1424,14 @@ func file_cordon_v1_transaction_proto_init() {
 		(*Operation_Copy)(nil),
 		(*Operation_Call)(nil),
 	}
-	file_cordon_v1_transaction_proto_msgTypes[10].OneofWrappers = []any{}
+	file_cordon_v1_transaction_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_transaction_proto_rawDesc), len(file_cordon_v1_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

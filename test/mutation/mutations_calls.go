@@ -5,5 +5,10 @@ func init() {
 		{"Parallel calls: same registry", "internal/contract/precomputed.go", "p.registry != env.Registry", "p.registry == nil"},
 		disable("Parallel calls: same values", "internal/contract/precomputed.go", "!slices.Equal(p.values, values)"),
 		disable("Evaluation: only format 5 queries contracts", "internal/submission/opened.go", "transaction.QueriesContracts"),
+		disable("Discovered keys: only in format 5", "internal/submission/opened.go", "transaction.HasDiscoveredKeys()"),
+		{"Discovered keys: static outcome shards", "internal/contract/discovered_keys.go", "return t.discovery.staticKeys", "return t.Keys"},
+		disable("Discovered keys: a write needs a static one", "internal/contract/discovered_keys.go", "t.IsReadOnly()"),
+		disable("Discovered keys: protected prefixes", "internal/contract/discovered_keys.go", "protector != r.call.Contract"),
+		disable("Discovered keys: a write is listed as one", "internal/contract/discovered_keys.go", "!r.keys[reference].IsWritten"),
 	}...)
 }

@@ -1,4 +1,4 @@
-// Package evaluation runs one call of a contract outside the ledger, on records that its caller has read. It does no I/O.
+// Package evaluation runs one call of a contract outside the ledger, and discovers its keys, on records that its caller provides.
 // The call has the limits of the current format, and its errors keep the interpreter's text.
 package evaluation
 
@@ -9,6 +9,7 @@ import (
 
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/contract/script"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -23,7 +24,7 @@ type Record struct {
 
 // Result is what executors would do with the call.
 type Result struct {
-	// Reason is unspecified if the call would apply. Otherwise only Message, Output and StepCount are set.
+	// Reason is unspecified if the call would apply. Otherwise Value, Events and Changed are empty.
 	Reason  wire.Reason
 	Message string
 	Value   []byte
@@ -34,6 +35,8 @@ type Result struct {
 	// Output holds the texts of print.
 	Output    []string
 	StepCount int
+	// DiscoveredKeys holds the keys under permitted prefixes that the call has used, also if it has failed.
+	DiscoveredKeys []script.Key
 }
 
 // ConvertFailure returns the result of a call that has ended with failure.
@@ -45,8 +48,8 @@ func ConvertFailure(failure *script.Error) Result {
 }
 
 // Run runs call in the contract with name. programs holds that contract and, if the call declares a write, every other installed one.
-// records is aligned with the call's declared keys, and Run modifies it.
-func Run(programs map[string]*script.Program, name string, call *script.Call, records []Record) (result Result) {
+// records is aligned with the call's declared keys, and Run modifies it. cache serves the keys under permitted prefixes.
+func Run(programs map[string]*script.Program, name string, call *script.Call, records []Record, cache *Cache) (result Result) {
 	loadedBytes := 0
 	for _, record := range records {
 		if protector := findProtector(programs, record.Key); protector != "" && protector != name {
@@ -59,19 +62,22 @@ func Run(programs map[string]*script.Program, name string, call *script.Call, re
 	}
 	var output []string
 	budget := script.Budget{Steps: script.MaxSteps}
-	defer func() { result.Output, result.StepCount = output, script.MaxSteps-budget.Steps }()
-	call.Records, call.Print = &recordList{programs[name], records}, func(text string) { output = append(output, text) }
+	list := &recordList{programs: programs, name: name, records: records, cache: cache}
+	defer func() {
+		result.Output, result.StepCount, result.DiscoveredKeys = output, script.MaxSteps-budget.Steps, list.discoveredKeys
+	}()
+	call.Records, call.Print = list, func(text string) { output = append(output, text) }
 	value, events, failure := programs[name].Run(call, &budget)
 	if failure != nil {
 		return ConvertFailure(failure)
 	}
 	writtenBytes := 0
-	for _, record := range records {
+	for _, record := range list.records {
 		if record.IsChanged {
 			result.Changed, writtenBytes = append(result.Changed, record), writtenBytes+len(record.Data)
 		}
 	}
-	if err := contract.CheckCallSizes(name, loadedBytes, writtenBytes, value, events); err != nil {
+	if err := contract.CheckCallSizes(name, loadedBytes+list.discoveredBytes, writtenBytes, value, events); err != nil {
 		return Result{Reason: wire.Reason_REASON_RESULT_TOO_LARGE, Message: err.Error()}
 	}
 	hasChannels := len(programs[name].Channels) > 0
@@ -94,12 +100,45 @@ func findProtector(programs map[string]*script.Program, key script.Key) string {
 
 // recordList implements script.Records.
 type recordList struct {
-	program *script.Program
-	records []Record
+	programs map[string]*script.Program
+	name     string
+	records  []Record
+	cache    *Cache
+	// indexes is by record, and nil until the call uses a discovered key.
+	indexes         map[recordID]int
+	discoveredKeys  []script.Key
+	discoveredBytes int
+}
+
+func (l *recordList) BindDiscoveredKey(key script.Key, _ int) (int, error) {
+	if protector := findProtector(l.programs, key); protector != "" && protector != l.name {
+		return 0, fmt.Errorf("only contract %s can write the key", protector)
+	}
+	if l.indexes == nil {
+		l.indexes = map[recordID]int{}
+		for index, record := range l.records {
+			if record.Channel == "" {
+				l.indexes[recordID{record.Collection, record.Name}] = index
+			}
+		}
+	}
+	id := recordID{key.Collection, key.Name}
+	index, isBound := l.indexes[id]
+	if !isBound {
+		index, l.indexes[id], l.records = len(l.records), len(l.records), append(l.records, l.cache.LoadRecords([]script.Key{key})...)
+		l.discoveredBytes += len(l.records[index].Data)
+	}
+	if !isBound || key.IsWritten && !l.records[index].IsWritten {
+		l.discoveredKeys, l.records[index].IsWritten = append(l.discoveredKeys, key), key.IsWritten
+	}
+	if len(l.records) > ledger.MaxKeysPerTransaction {
+		return 0, fmt.Errorf("more than %d distinct keys", ledger.MaxKeysPerTransaction)
+	}
+	return index, l.cache.Err
 }
 
 // BindKeys gets the keys of l.records, since a key function depends only on the arguments.
-func (l *recordList) BindKeys(keys []script.Key) error { return l.program.CheckChannels(keys) }
+func (l *recordList) BindKeys(keys []script.Key) error { return l.programs[l.name].CheckChannels(keys) }
 
 func (l *recordList) GetRecord(index int) (data []byte, exists bool) {
 	return l.records[index].Data, l.records[index].Exists

@@ -39,3 +39,5 @@ def run(ctx, args):
 }
 
 func (r *integerRecords) SendMessage(int, Key, []byte) SentEvent { return SentEvent{} }
+
+func (r *integerRecords) BindDiscoveredKey(Key, int) (int, error) { return 0, ErrKeyNotListed }

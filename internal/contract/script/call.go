@@ -30,6 +30,9 @@ func (k *Key) getID() [3]string { return [3]string{k.Collection, k.Channel, k.Na
 type Records interface {
 	// BindKeys is called once, first, and must not retain keys. An error fails the call.
 	BindKeys(keys []Key) error
+	// BindDiscoveredKey returns the index of a key under the permitted prefix that is the key at prefixIndex. One record has one index.
+	// An error other than ErrKeyNotListed fails the call.
+	BindDiscoveredKey(key Key, prefixIndex int) (index int, _ error)
 	GetRecord(index int) (data []byte, exists bool)
 	PutRecord(index int, data []byte)
 	DeleteRecord(index int)
@@ -61,6 +64,8 @@ type Call struct {
 	Print func(text string)
 	// HasReadBlock is an output: the call has read its position or its time.
 	HasReadBlock bool
+	// HasPrefixes is an output: the key function has permitted a prefix.
+	HasPrefixes bool
 	// HasReadTime is an output: the call has read its time.
 	HasReadTime bool
 }
@@ -135,8 +140,13 @@ func (p *Program) startCall(m *machine, call *Call) (run *starlark.Function, arg
 	defer locateResultError(entry.declareKeys)
 	list := convertValue[*starlark.List](declared, "a list of read(key) and write(key)")
 	for index := range list.Len() {
-		m.addKey(convertValue[*keyValue](list.Index(index), "read(key) or write(key)").Key)
+		if prefix, isPrefix := list.Index(index).(*permittedPrefix); isPrefix {
+			m.addPrefix(*prefix)
+		} else {
+			m.addKey(convertValue[*keyValue](list.Index(index), "read(key) or write(key)").Key)
+		}
 	}
+	m.checkPrefixes()
 	return entry.run, arguments
 }
 

@@ -21,6 +21,8 @@ const (
 	KindRefusal
 	// KindStepLimit means that the Budget ran out.
 	KindStepLimit
+	// KindKeyNotListed means that the call has used a permitted key that its transaction does not list.
+	KindKeyNotListed
 )
 
 // These texts replace those of libraries, which could differ between executors.

@@ -66,3 +66,5 @@ func runSource(source, arguments string) (output string, failure *Error, stepCou
 }
 
 func (r *memoryRecords) SendMessage(int, Key, []byte) SentEvent { return SentEvent{} }
+
+func (r *memoryRecords) BindDiscoveredKey(Key, int) (int, error) { return 0, ErrKeyNotListed }

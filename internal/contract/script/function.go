@@ -173,7 +173,10 @@ const (
 )
 
 // predeclared is the whole environment of a contract, besides None, True and False.
-var predeclared = buildPredeclared(append(correctFunctions(listFormat1Functions()), listMessageFunctions()...))
+var predeclared = buildPredeclared(slices.Concat(correctFunctions(listFormat1Functions()), listMessageFunctions(), listDiscoveryFunctions()))
+
+// format4Predeclared is that of an approval in formats 3 and 4. A source that compiles with it behaves the same with predeclared.
+var format4Predeclared = buildPredeclared(append(correctFunctions(listFormat1Functions()), listMessageFunctions()...))
 
 // format2Predeclared is that of an approval in format 2. A source that compiles with it behaves the same with predeclared.
 var format2Predeclared = buildPredeclared(correctFunctions(listFormat1Functions()))
@@ -187,6 +190,8 @@ func (b *Budget) getPredeclared() starlark.StringDict {
 		return format1Predeclared
 	case b.UsesFormat2Dialect:
 		return format2Predeclared
+	case b.UsesFormat4Dialect:
+		return format4Predeclared
 	default:
 		return predeclared
 	}

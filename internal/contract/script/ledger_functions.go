@@ -77,7 +77,11 @@ func (m *machine) readRecord(a arguments) (data []byte, exists bool) {
 	if a.has(2) && a.getString(2) != m.call.Collection {
 		collection = a.getString(2)
 	}
-	index := m.findKey(Key{Collection: collection, Name: name})
+	key := Key{Collection: collection, Name: name}
+	index := m.findKey(key)
+	if index < 0 {
+		index = m.findDiscoveredKey(key)
+	}
 	if index < 0 {
 		failf("%s%s does not declare the key %s in that collection", m.call.Function, keysSuffix, quoteText(name))
 	}
@@ -87,6 +91,9 @@ func (m *machine) readRecord(a arguments) (data []byte, exists bool) {
 func (m *machine) findWrittenKey(name string) int {
 	index := m.findKey(Key{Name: name})
 	if index < 0 || !m.keys[index].IsWritten {
+		index = m.findDiscoveredKey(Key{Name: name, IsWritten: true})
+	}
+	if index < 0 {
 		failf("%s%s does not declare write(%s)", m.call.Function, keysSuffix, quoteText(name))
 	}
 	return index

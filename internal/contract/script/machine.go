@@ -56,6 +56,8 @@ type Budget struct {
 	HasFormat2KeyLimit bool
 	// UsesFormat2Dialect makes Compile omit ctx.roles and the functions for messages.
 	UsesFormat2Dialect bool
+	// UsesFormat4Dialect makes Compile omit the functions for discovered keys.
+	UsesFormat4Dialect bool
 }
 
 // Consume deducts stepCount and reports whether that many steps were left.
@@ -83,9 +85,10 @@ type machineState struct {
 
 	program *Program
 	// call is nil at the top level.
-	call   *Call
-	keys   []Key
-	events []Event
+	call     *Call
+	keys     []Key
+	events   []Event
+	prefixes []permittedPrefix
 	// keyIndexes is by Key.getID. It is set once there are over maxSearchedKeys.
 	keyIndexes map[[3]string]int
 	roles      starlark.Tuple

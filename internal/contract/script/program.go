@@ -54,7 +54,8 @@ type Program struct {
 	variableNames []string
 }
 
-type entryPoint struct{ declareKeys, run *starlark.Function }
+// entryPoint may lack discover.
+type entryPoint struct{ declareKeys, run, discover *starlark.Function }
 
 // ContainsText reports whether text is a part of the program's source, and so quotes no record or argument.
 func (p *Program) ContainsText(text string) bool { return strings.Contains(p.source, text) }
@@ -180,7 +181,8 @@ func (p *Program) addEntryPoint(globals starlark.StringDict, keysName string) {
 	if run.NumParams() != 2 {
 		failAt(run.Position(), "%s must have two parameters: ctx and args", name)
 	}
-	p.entryPoints[name] = entryPoint{declareKeys, run}
+	discover, _ := globals[name+discoverySuffix].(*starlark.Function)
+	p.entryPoints[name] = entryPoint{declareKeys, run, discover}
 }
 
 // parsePrefixes takes the value of the global name, which may be nil.

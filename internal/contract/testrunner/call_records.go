@@ -18,6 +18,8 @@ type callRecords struct {
 	isWritten []bool
 	messages  []sentMessage
 	bindErr   error
+	// isWrittenByDiscovered holds the keys of the discovery function. It is nil without one.
+	isWrittenByDiscovered map[recordKey]bool
 }
 
 func (r *callRecords) BindKeys(keys []script.Key) error {
@@ -31,6 +33,9 @@ func (r *callRecords) BindKeys(keys []script.Key) error {
 			r.declared[key] = text
 		}
 		r.keys = append(r.keys, key)
+	}
+	if r.bindErr = r.runDiscovery(); r.bindErr != nil {
+		return r.bindErr
 	}
 	return r.fixture.checkChannels(keys)
 }

@@ -1,0 +1,124 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// allocatorSource takes the limit of its scan.
+const allocatorSource = `
+def fill_keys(count): return [write("lot/%%d" %% (1000 + index)) for index in range(count)]
+def fill(ctx, count): [ctx.put("lot/%%d" %% (1000 + index), "free") for index in range(count)]
+def allocate_keys(args): return [write("head"), write_under("lot/")]
+def allocate_discover(records, args): return [write(key) for key, _ in records.scan("lot/", %d)]
+def allocate(ctx, args):
+    index = ctx.get_json("head") or 1000
+    ctx.get("lot/%%d" %% index) or refuse("out of stock")
+    ctx.delete("lot/%%d" %% index)
+    ctx.put_json("head", index + 1)
+    return index
+def follow_keys(args): return [read_under("link/")]
+def follow(ctx, key):
+    while ctx.get(key):
+        key = ctx.get(key)
+    return key
+def link_keys(args): return [write("links"), write_under("link/")]
+def link(ctx, args): ctx.put(args[0], args[1])
+def stamp_keys(args): return [write("stamps"), write_under("stamp/")]
+def stamp(ctx, args): ctx.put("stamp/%%d" %% ctx.position, "")
+`
+
+func (l *simulatedLedger) installAllocator(scanLimit int) *Client {
+	c := l.openClient()
+	require.Value(c.ApproveContract(l.t.Context(), "a", Contract{Name: "stock", Source: fmt.Appendf(nil, allocatorSource, scanLimit)}))
+	return c
+}
+
+func newStockCall(function string, arguments any) Transaction {
+	return Transaction{Collection: "a", Operations: []Operation{Call("stock", function, arguments)}}
+}
+
+// An attempt takes a fixed number of positions, for its queries and its call.
+func TestSixteenClientsAllocateWithFewAttempts(t *testing.T) {
+	t.Run("spare keys", func(t *testing.T) { testAllocationAttempts(t, 64, 1.2) })
+	t.Run("widening alone", func(t *testing.T) { testAllocationAttempts(t, 1, 6) })
+}
+
+func testAllocationAttempts(t *testing.T, scanLimit int, maxAttempts float64) {
+	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
+		const clientCount, ordersPerClient = 16, 4
+		c := l.installAllocator(scanLimit)
+		l.requireApplied(c, newStockCall("fill", 200))
+		clients, positions := make([]*Client, clientCount), make([]uint64, 3)
+		for index := range clients {
+			clients[index] = l.openClient()
+			l.requireApplied(clients[index], newStockCall("allocate", nil))
+		}
+		for index := range positions {
+			positions[index] = require.Value(c.Submit(t.Context(), newStockCall("allocate", nil))).ID.Position
+		}
+		var orders sync.WaitGroup
+		for _, each := range clients {
+			orders.Go(func() {
+				for range ordersPerClient {
+					l.requireApplied(each, newStockCall("allocate", nil))
+				}
+			})
+		}
+		orders.Wait()
+		last := require.Value(c.Submit(t.Context(), newStockCall("allocate", nil)))
+		attempts := float64(last.ID.Position-positions[2]) / float64(positions[2]-positions[1]) / (clientCount*ordersPerClient + 1)
+		t.Logf("scan limit %d: %.2f attempts for each order", scanLimit, attempts)
+		if expected := fmt.Sprint(1000 + clientCount + len(positions) + clientCount*ordersPerClient); attempts > maxAttempts || string(last.Values[0].Data) != expected {
+			t.Errorf("%.2f attempts for each order, and then lot %s; expected at most %v, and lot %s", attempts, last.Values[0].Data, maxAttempts, expected)
+		}
+	})
+}
+
+func TestKeysAreDiscoveredWithoutADiscoveryFunction(t *testing.T) {
+	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
+		c := l.installAllocator(1)
+		l.requireApplied(c, newStockCall("link", []string{"link/a", "link/b"}))
+		// The last call's keys depend on the earlier operations.
+		transaction := Transaction{Collection: "a", IdempotencyKey: "chain", Operations: []Operation{
+			Put("link/b", []byte("link/c")), Call("stock", "link", []string{"link/c", "link/d"}), Call("stock", "follow", "link/a"),
+		}}
+		receipt := require.Value(c.Submit(t.Context(), transaction))
+		evaluated := require.Value(c.Evaluate(t.Context(), EvaluationQuery{Collection: "a"}, Call("stock", "follow", "link/a")))
+		earlier := require.Value(c.Evaluate(t.Context(), EvaluationQuery{Collection: "a", At: new(receipt.ID.Position - 1)}, Call("stock", "follow", "link/a")))
+		if actual := fmt.Sprintf("%s %s %s", receipt.Values[1].Data, evaluated.Value, earlier.Value); actual != `"link/d" "link/d" "link/b"` {
+			t.Errorf("the call and the evaluations returned %s", actual)
+		}
+		if evidence := require.Value(c.VerifyProof(receipt.BuildProof(Disclosure{Request: true, Result: true}))); !c.IsProofOf(evidence, transaction) {
+			t.Error("the proof does not match the transaction")
+		}
+
+		_, err := c.Submit(t.Context(), newStockCall("stamp", nil))
+		if unknown, _ := errors.AsType[*UnknownError](err); unknown == nil || unknown.Reason != ReasonKeysNotDiscovered {
+			t.Errorf("a key that depends on the position gives %v", err)
+		}
+	})
+}
+
+func TestDiscoveredKeysAreMalformedInFormat4(t *testing.T) {
+	runLedger(t, ledger.Format4, func(t *testing.T, l *simulatedLedger) {
+		c := l.openClient()
+		l.requireApplied(c, Transaction{Collection: "a", Operations: []Operation{Put("{k}", nil)}})
+		call := &wire.Call{Contract: "c", Version: 1, Function: "f", Arguments: []byte("0"), Keys: [][]byte{[]byte("{k}")}, Written: []bool{true}}
+		static := require.Value(encodeBody(&wire.Transaction{IdempotencyKey: []byte("{k}"), Operations: []*wire.Operation{{Kind: &wire.Operation_Call{Call: call}}}}))
+		if result := l.sendOnce(c, require.Value(static.AddDiscoveredKeys([]contract.DiscoveredKey{{Name: "{k}1"}})).Encoded); result.Reason != wire.Reason_REASON_MALFORMED {
+			t.Errorf("result %v, expected a malformed transaction", result)
+		}
+		if _, err := c.Evaluate(t.Context(), EvaluationQuery{Collection: "a"}, Call("c", "f", nil)); !strings.Contains(fmt.Sprint(err), "needs format 5") {
+			t.Errorf("an evaluation in format 4 returned %v", err)
+		}
+	})
+}

@@ -1,0 +1,26 @@
+# Keys that depend on records
+
+**Problem.** A key function sees only the arguments, so `ship(pallet)` could not find its own units. The application read the tree and passed every key, and each rule had to check that list.
+
+**Decision.** A contract permits prefixes, the client lists keys under them, and a call that uses an unlisted one does not execute. Planning still sees a plain list of keys.
+
+The hard part is at most once. The SDK's handling of retries, claims, fences and upgrades assumes one encoding for each set of versions. So the list is no part of a transaction's identity:
+the canonical digest, the home shard and the outcome shards come from the encoding without it. Every attempt then meets one outcome record, and that handling did not change. Discovery is a loop around its one send.
+
+- A repetition returns the stored result after admission has checked only the repetition's own keys. A narrower credential of the same name could have listed none. Each prefix therefore counts as a static read of the key with that name,
+  which the existing checks of prefixes, scope and dependencies cover. The cost is that the prefix's shard takes part in the call; a prefix with a `{tag}` avoids that.
+- Lookups have a fixed charge, and the protection is checked before the list, so no result depends on spare keys.
+- The reply's Merkle leaf keeps the digest of the whole encoding. With the static digest, a crafted transaction that is malformed in format 4 would have replayed to other bytes.
+
+`TestSixteenClientsAllocateWithFewAttempts`, in simulated time with 16 clients and 64 orders from one stock, six runs:
+
+| The scan of the discovery function | Attempts for each order |
+|---|---|
+| 1 lot, doubled after each miss | 3.7 to 4.0 |
+| 32 lots | 1.02 to 1.10 |
+
+**Rejected on paper.**
+
+- Executors could name the missing key in the reply. That reply records nothing, so a replayed submission would keep revealing data. The SDK instead runs the call itself after a miss.
+- Discovery only by running the call needs no second function, but takes a round trip for each key, 2,000 for a pallet. It remains the default for calls that follow one or two links.
+- Putting the keys into the call's own list, and matching retries on the unbound digest, would make every attempt another encoding with its own outcome shards.
