@@ -75,7 +75,9 @@ func (r *resolver) sendWithDiscovery(encoding *contract.Transaction, snapshot *c
 		} else if err != nil {
 			return Result{Err: r.convertError(err)}
 		}
-		result = r.sendEncoding(complete, use)
+		if result = r.sendEncoding(complete, use); result.Receipt != nil {
+			result.Receipt.MissCount = missCount
+		}
 		if unknown, isUnknown := errors.AsType[*UnknownError](result.Err); isUnknown {
 			unknown.transaction = encoding
 			if unknown.Reason == ReasonKeysNotDiscovered && unknown.Cause == nil && err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"pinegate.example/cordon/internal/contract"
@@ -46,39 +47,31 @@ func newStockCall(function string, arguments any) Transaction {
 	return Transaction{Collection: "a", Operations: []Operation{Call("stock", function, arguments)}}
 }
 
-// An attempt takes a fixed number of positions, for its queries and its call.
 func TestSixteenClientsAllocateWithFewAttempts(t *testing.T) {
-	t.Run("spare keys", func(t *testing.T) { testAllocationAttempts(t, 64, 1.2) })
-	t.Run("widening alone", func(t *testing.T) { testAllocationAttempts(t, 1, 6) })
+	t.Run("spare keys", func(t *testing.T) { testAllocationAttempts(t, 32, 1, 1.2) })
+	t.Run("widening alone", func(t *testing.T) { testAllocationAttempts(t, 1, 1.2, 6) })
 }
 
-func testAllocationAttempts(t *testing.T, scanLimit int, maxAttempts float64) {
+func testAllocationAttempts(t *testing.T, scanLimit int, minAttempts, maxAttempts float64) {
 	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
 		const clientCount, ordersPerClient = 16, 4
 		c := l.installAllocator(scanLimit)
 		l.requireApplied(c, newStockCall("fill", 200))
-		clients, positions := make([]*Client, clientCount), make([]uint64, 3)
-		for index := range clients {
-			clients[index] = l.openClient()
-			l.requireApplied(clients[index], newStockCall("allocate", nil))
-		}
-		for index := range positions {
-			positions[index] = require.Value(c.Submit(t.Context(), newStockCall("allocate", nil))).ID.Position
-		}
 		var orders sync.WaitGroup
-		for _, each := range clients {
+		var missCount atomic.Int64
+		for range clientCount {
+			each := l.openClient()
 			orders.Go(func() {
 				for range ordersPerClient {
-					l.requireApplied(each, newStockCall("allocate", nil))
+					missCount.Add(int64(require.Value(each.Submit(t.Context(), newStockCall("allocate", nil))).MissCount))
 				}
 			})
 		}
 		orders.Wait()
-		last := require.Value(c.Submit(t.Context(), newStockCall("allocate", nil)))
-		attempts := float64(last.ID.Position-positions[2]) / float64(positions[2]-positions[1]) / (clientCount*ordersPerClient + 1)
+		last, attempts := require.Value(c.Submit(t.Context(), newStockCall("allocate", nil))), 1+float64(missCount.Load())/(clientCount*ordersPerClient)
 		t.Logf("scan limit %d: %.2f attempts for each order", scanLimit, attempts)
-		if expected := fmt.Sprint(1000 + clientCount + len(positions) + clientCount*ordersPerClient); attempts > maxAttempts || string(last.Values[0].Data) != expected {
-			t.Errorf("%.2f attempts for each order, and then lot %s; expected at most %v, and lot %s", attempts, last.Values[0].Data, maxAttempts, expected)
+		if expected := fmt.Sprint(1000 + clientCount*ordersPerClient); attempts < minAttempts || attempts > maxAttempts || string(last.Values[0].Data) != expected {
+			t.Errorf("%.2f attempts for each order, and then lot %s; expected %v to %v, and lot %s", attempts, last.Values[0].Data, minAttempts, maxAttempts, expected)
 		}
 	})
 }

@@ -186,6 +186,8 @@ type Receipt struct {
 	Values []Value
 	// Events holds what the calls emitted, in order. It is empty unless applied.
 	Events []Event
+	// MissCount is how many attempts of this submission lacked a discovered key. A discovery function lowers it with spare keys.
+	MissCount int
 
 	// reply is nil, and idempotencyKey may be set, if the receipt stems from an outcome query.
 	reply          *submission.Receipt

@@ -12,12 +12,12 @@ the canonical digest, the home shard and the outcome shards come from the encodi
 - Lookups have a fixed charge, and the protection is checked before the list, so no result depends on spare keys.
 - The reply's Merkle leaf keeps the digest of the whole encoding. With the static digest, a crafted transaction that is malformed in format 4 would have replayed to other bytes.
 
-`TestSixteenClientsAllocateWithFewAttempts`, in simulated time with 16 clients and 64 orders from one stock, six runs:
+`TestSixteenClientsAllocateWithFewAttempts`, in simulated time with 16 clients and 64 orders from one stock, 20 runs:
 
 | The scan of the discovery function | Attempts for each order |
 |---|---|
-| 1 lot, doubled after each miss | 3.7 to 4.0 |
-| 32 lots | 1.02 to 1.10 |
+| 1 lot, doubled after each miss | 2.9 to 3.1 |
+| 32 lots | 1.00 |
 
 **Rejected on paper.**
 

@@ -73,7 +73,7 @@ func TestDiscoveredKeysChangeNeitherIdentityNorSteps(t *testing.T) {
 	describeIdentity := func(t *Transaction) string {
 		homeShard, _ := t.Locate(shardCount)
 		stored, checked := t.ComputeOutcomeShards(shardCount)
-		return fmt.Sprint(t.Canonical, t.UnboundDigest, t.GetClaimDigest(), homeShard, stored, checked)
+		return fmt.Sprintf("%x %x %x %d %b %b", t.Canonical, t.UnboundDigest, t.GetClaimDigest(), homeShard, stored, checked)
 	}
 	keys, stepCounts := listDiscovered("text test="), map[int]bool{}
 	for index := range 100 {
