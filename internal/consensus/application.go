@@ -12,8 +12,9 @@ import (
 // Block is a header with its content, as far as voters hold it.
 type Block struct {
 	Header *ledger.Header
-	// Batches holds the batches outside the remote sections, in position order.
-	Batches       []*ledger.Batch
+	// Batches holds the bodies that the voter has, in position order.
+	Batches []*ledger.Batch
+	// RemoteDigests has all digests of each section of which Batches omits a body: a remote section, or one with a batch that a lane holds.
 	RemoteDigests ledger.RemoteDigests
 	// Certificate is a finalization or a notarization, or nil if neither is known.
 	Certificate *wire.Votes
@@ -22,6 +23,19 @@ type Block struct {
 	Availability []byte
 	// InlineBatches is the part of Batches that the leader sends with its proposal.
 	InlineBatches []*ledger.Batch
+	// Summaries has every batch in position order. It is set only in a proposed block with a batch that travels in a lane.
+	Summaries []*ledger.BatchSummary
+}
+
+// ListSectionDigests returns the concatenated digests of each section.
+func (b *Block) ListSectionDigests() [][]byte {
+	digests := make([][]byte, len(b.Header.Sections))
+	for section := range digests {
+		if digests[section] = b.RemoteDigests.GetSection(section); len(digests[section]) == 0 {
+			digests[section] = ledger.JoinDigests(ledger.SelectSection(b.Batches, section))
+		}
+	}
+	return digests
 }
 
 // Encode returns the wire form of the block.

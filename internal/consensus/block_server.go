@@ -100,10 +100,7 @@ func (p *participant) serveBlocks(to ledger.NodeID, request *wire.BlockRequest, 
 func omitLargeBatches(encoded []*wire.Block, blocks []*Block) (hasOmitted bool) {
 	for index, each := range encoded {
 		if block := blocks[index]; block.Header.CountBytes() > maxWholeBlockBytes {
-			each.Batches, hasOmitted = nil, true
-			for section := range block.Header.Sections {
-				each.OmittedDigests = append(each.OmittedDigests, ledger.JoinDigests(ledger.SelectSection(block.Batches, section)))
-			}
+			each.Batches, each.RemoteDigests, each.OmittedDigests, hasOmitted = nil, nil, block.ListSectionDigests(), true
 		}
 	}
 	return hasOmitted

@@ -13,8 +13,10 @@ type entry struct {
 	*Block
 	// proposal is set if the block came from its leader in this run.
 	proposal *proposal
-	// missingCount is the number of nil elements of Batches.
+	// missingCount is the number of nil elements of Batches, or 1 if the entry is incomplete and Batches is nil.
 	missingCount int
+	// assembly is set while a block with lanes is incomplete.
+	assembly *assembly
 	// isLinked means that the block is certified and saved, and that so are its
 	// ancestors back to the committed block.
 	isLinked bool

@@ -37,6 +37,8 @@ type Config struct {
 	// Fetcher is shared by the orderer's collections, and Bodies by the epochs of this one.
 	Fetcher *fetch.Fetcher
 	Bodies  *bodies.Table
+	// Lanes is used only for a block whose Header.HasLanes holds.
+	Lanes Lanes
 }
 
 // participant is what a Replica and an Archive have in common.

@@ -126,3 +126,10 @@ func JoinDigests(batches []*Batch) []byte {
 	}
 	return digests
 }
+
+// IsEqual reports whether both summaries have the same encoding.
+func (s *BatchSummary) IsEqual(other *BatchSummary) bool {
+	return s.Digest == other.Digest && s.Origin == other.Origin && s.Section == other.Section && s.BaseHeight == other.BaseHeight &&
+		s.TransactionCount == other.TransactionCount && s.ByteCount == other.ByteCount && s.ReservedBytes == other.ReservedBytes &&
+		s.StepBytes == other.StepBytes && s.AllowsStaleReads == other.AllowsStaleReads && slices.Equal(s.Minimums, other.Minimums)
+}

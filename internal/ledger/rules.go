@@ -57,6 +57,8 @@ type Rules struct {
 	HasReplyReservations bool
 	// HasRemoteSections: the voters of a private collection hold only the digests of other shards' batches.
 	HasRemoteSections bool
+	// HasLanes: a voter of a shared collection may hold a single-shard batch through the reports of that shard's cluster.
+	HasLanes bool
 	// HasDelegationKeys: a seat in the descriptor may name a delegation key.
 	HasDelegationKeys bool
 	// AdvancesOnlyReadDependencies: a minimum declares a read. Only such entries of the vector must be fresh and may be raised.

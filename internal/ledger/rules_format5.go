@@ -6,6 +6,7 @@ func buildFormat5Rules() Rules {
 	rules := buildFormat4Rules()
 
 	// Ordering.
+	rules.HasLanes = true
 	rules.HasSingleHeaderMessage = true
 
 	// Decryption and authentication.

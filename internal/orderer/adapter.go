@@ -51,11 +51,11 @@ func (a logAdapter) PrependBlocks(blocks []*rejoin.Block, then func()) {
 
 func (a logAdapter) ReadBatches(requested []*wire.BlockDigests, maxBytes int, done func([]*ledger.Batch)) {
 	selected := blockSelection{
-		shard: allSections, isFull: func(_, byteCount int) bool { return byteCount >= maxBytes }, batchIndexes: map[uint64][]uint32{}, isForPeer: true,
+		shard: allSections, isFull: func(_, byteCount int) bool { return byteCount >= maxBytes }, requestedBatches: map[uint64]*wire.BlockDigests{}, isForPeer: true,
 	}
 	for _, block := range requested {
 		if block.Height >= a.GetFirstHeight() && !a.log.store.isDamaged(block.Height) {
-			selected.heights, selected.batchIndexes[block.Height] = append(selected.heights, block.Height), block.BatchIndexes
+			selected.heights, selected.requestedBatches[block.Height] = append(selected.heights, block.Height), block
 		}
 	}
 	a.log.store.readBlocks(selected, func(blocks []*committedBlock) {
@@ -160,6 +160,16 @@ func (a logAdapter) SaveUnordered(batch *ledger.Batch, then func()) {
 
 func (a logAdapter) DeleteUnordered(digest ledger.Hash) { a.log.store.deleteUnordered(digest) }
 
+func (a logAdapter) SyncBlocks(then func(height uint64)) {
+	height := a.log.history.committed.Height
+	if store := a.log.store; store.firstHeight > store.horizon || len(store.damagedHeights) > 0 {
+		height = 0
+	}
+	a.log.store.Sync(func() { then(height) })
+}
+
+func (a logAdapter) HandleLaneStatus() { a.log.laneWait.checkLanes() }
+
 func (a logAdapter) EncodeDelivery(height uint64, shard int) *wire.Message {
 	return a.log.history.buildDelivery(a.log.history.loadBlock(height, shard), shard)
 }
@@ -172,8 +182,8 @@ func (a logAdapter) ReadDeliveries(heights []uint64, shard, maxBytes int, done f
 	a.log.history.readDeliveries(heights, shard, maxBytes, done)
 }
 
-func (a logAdapter) ResolveSection(header *ledger.Header, digests []byte, onComplete func([]*ledger.Batch)) {
-	a.log.mempool.ResolveSection(header, digests, onComplete)
+func (a logAdapter) ResolveSection(header *ledger.Header, section ledger.PartialSection, onComplete func([]*ledger.Batch)) {
+	a.log.mempool.ResolveSection(header, section, onComplete)
 }
 
 func (a logAdapter) CommitFollowedBlock(block *consensus.Block) { a.log.commitFollowedBlock(block) }

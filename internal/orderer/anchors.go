@@ -71,6 +71,7 @@ func (s *logStore) saveFirstBlocks(blocks ...*rejoin.Block) (firstHeight uint64)
 	for _, block := range blocks {
 		firstHeight = block.Header.Height
 		s.saveContent(&block.Block)
+		s.saveUnconfirmedHeights(&block.Block)
 		s.SaveCommit(&block.Block)
 		s.saveAttestations(firstHeight, block.Attestations)
 	}
@@ -99,6 +100,7 @@ func (l *collectionLog) prependBlocks(blocks []*rejoin.Block, then func()) {
 	firstHeight := l.store.saveFirstBlocks(blocks...)
 	l.store.Sync(func() {
 		l.store.firstHeight = firstHeight
+		l.laneWait.reloadHeights()
 		l.firewall.extendWindow()
 		l.horizon.scheduleTick()
 		l.notifyDependents()

@@ -19,8 +19,8 @@ type blockSelection struct {
 	shard int
 	// isFull ends the selection early. It runs off the event loop, after each block.
 	isFull func(blockCount, byteCount int) bool
-	// batchIndexes holds, by height, the only bodies that are needed. A block without any is read whole.
-	batchIndexes map[uint64][]uint32
+	// requestedBatches holds, by height, the only bodies that are needed. Any other block is read whole.
+	requestedBatches map[uint64]*wire.BlockDigests
 	// isForPeer means that a peer chose the heights. It could send the same request to every orderer, so an absent record stops none.
 	isForPeer bool
 }
@@ -141,8 +141,10 @@ func (s *logStore) locateBlocks(selected blockSelection) (located []*locatedBloc
 		if err != nil {
 			return nil, err
 		}
-		if indexes := selected.batchIndexes[height]; len(indexes) > 0 {
-			block.content.Locations = selectLocations(block.content.Locations, indexes)
+		if requested := selected.requestedBatches[height]; requested != nil {
+			if block.content.Locations, err = reader.selectRequested(block.content.Locations, requested); err != nil {
+				return nil, err
+			}
 		}
 		located, byteCount = append(located, block), byteCount+block.content.SizeVT()+block.certificate.SizeVT()
 		for _, location := range block.content.Locations {
@@ -155,14 +157,24 @@ func (s *logStore) locateBlocks(selected blockSelection) (located []*locatedBloc
 	return located, nil
 }
 
-// selectLocations takes untrusted indexes, and returns each location at most once.
-func selectLocations(locations []*wire.BatchLocation, indexes []uint32) (selected []*wire.BatchLocation) {
-	for _, index := range indexes[:min(len(indexes), ledger.MaxBatchesPerBlock)] {
-		if int(index) < len(locations) && locations[index] != nil {
-			selected, locations[index] = append(selected, locations[index]), nil
+// selectRequested takes all locations of a block, which are aligned with the first of its stored digests.
+// It returns all of them if the store has no digests.
+func (r recordReader) selectRequested(locations []*wire.BatchLocation, requested *wire.BlockDigests) ([]*wire.BatchLocation, error) {
+	stored := &wire.BlockDigests{}
+	if found, err := r.readVersion(r.buildKey(keyDigests), requested.Height, stored); err != nil || !found {
+		return locations, err
+	}
+	isRequested := map[ledger.Hash]bool{}
+	for digest := range ledger.SplitDigests(requested.Digests) {
+		isRequested[digest] = true
+	}
+	var selected []*wire.BatchLocation
+	for index, digest := range slices.Collect(ledger.SplitDigests(stored.Digests)) {
+		if index < len(locations) && isRequested[digest] {
+			selected = append(selected, locations[index])
 		}
 	}
-	return selected
+	return selected, nil
 }
 
 // locateBlock leaves out the certificate at a follower, and the attestations of a block that is not delivered.

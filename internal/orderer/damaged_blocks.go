@@ -122,12 +122,15 @@ func (a damagedLog) PrependBlocks(blocks []*rejoin.Block, then func()) {
 	for _, block := range blocks {
 		if store.isDamaged(block.Header.Height) {
 			store.saveContent(&block.Block)
+			store.saveUnconfirmedHeights(&block.Block)
+			store.saveDigests(&block.Block)
 			store.disk.DeleteRecord(store.buildKey(keyDamagedBlock), block.Header.Height)
 		}
 	}
 	store.Sync(func() {
 		remainingCount, _ := slices.BinarySearch(store.damagedHeights, blocks[len(blocks)-1].Header.Height)
 		store.damagedHeights = store.damagedHeights[:remainingCount]
+		a.log.laneWait.reloadHeights()
 		a.log.firewall.extendWindow()
 		then()
 	})

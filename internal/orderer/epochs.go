@@ -26,7 +26,7 @@ func (l *collectionLog) buildConsensusConfig() consensus.Config {
 		GetBlockInterval: func() time.Duration {
 			return max(l.schedule.GetInterval(), l.budgetShare.GetToleratedInterval())
 		},
-		Speeds: l.prober.Table, Fetcher: l.fetcher, Bodies: l.bodies,
+		Speeds: l.prober.Table, Fetcher: l.fetcher, Bodies: l.bodies, Lanes: l.mempool,
 	}
 	if l.hasRefusedVoterKey() && l.directory.OrdererFaults > 0 {
 		config.ConfirmChain = func(chain []*consensus.Block, confirm, refute func()) {

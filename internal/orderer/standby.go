@@ -8,6 +8,7 @@ import (
 
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/fetch"
+	"pinegate.example/cordon/internal/fetch/bodies"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer/vector"
 	"pinegate.example/cordon/internal/timing"
@@ -36,14 +37,25 @@ type standby struct {
 	parallelTransfers []*fetch.Transfer
 	endedAt           time.Time
 	// unfinalized is a notarized chain from the committed block. It may be abandoned, so only its source can extend it.
-	unfinalized []*consensus.Block
+	unfinalized []*standbyBlock
 	source      ledger.NodeID
+	// finalized has the successors of the committed block while the first of them lacks a body of this lane. The standby then fetches no block.
+	finalized []*standbyBlock
 	// witnesses has the partners' orderers that have sent their latest block since the last synchronization.
 	witnesses map[ledger.ClusterID]standbyWitnesses
 	// syncedAt is a time at which this orderer had the latest block of an honest partner. minFreshHeight was the committed height at the first
 	// such time after a pause.
 	syncedAt       time.Time
 	minFreshHeight uint64
+}
+
+// standbyBlock is a certified block with this cluster's two sections.
+type standbyBlock struct {
+	Header       *ledger.Header
+	shardSection ledger.PartialSection
+	crossBatches []*ledger.Batch
+	// demand fetches the bodies that shardSection lacks, once the block is finalized.
+	demand *bodies.Demand
 }
 
 // standbyWitnesses has a bit for each orderer of one cluster, of which the first has answered at firstAt.
@@ -93,7 +105,7 @@ func (s *standby) isNeeded() bool {
 // fetchBlocks fetches until no partner has a further block, if the seat is disconnected.
 func (s *standby) fetchBlocks() {
 	l := s.log
-	if !s.isNeeded() || s.transfer.IsActive() || timing.GetRemaining(standbyInterval, s.endedAt, l.env.Now()) > 0 {
+	if s.commitResolved(); !s.isNeeded() || s.transfer.IsActive() || len(s.finalized) > 0 || timing.GetRemaining(standbyInterval, s.endedAt, l.env.Now()) > 0 {
 		return
 	}
 	// The seat may have sent its last blocks to only some orderers of this cluster.
@@ -153,22 +165,29 @@ func (s *standby) endTransfer() {
 
 // getLastHeader returns the parent of the next block to fetch. It drops a chain that the committed block has passed.
 func (s *standby) getLastHeader() *ledger.Header {
-	if committed := s.log.history.committed; len(s.unfinalized) == 0 || ledger.Hash(s.unfinalized[0].Header.ParentHash) != committed.Hash {
+	parent := s.log.history.committed
+	if len(s.finalized) > 0 {
+		parent = s.finalized[len(s.finalized)-1].Header
+	}
+	if len(s.unfinalized) == 0 || ledger.Hash(s.unfinalized[0].Header.ParentHash) != parent.Hash {
 		s.unfinalized = nil
-		return committed
+		return parent
 	}
 	return s.unfinalized[len(s.unfinalized)-1].Header
 }
 
 // addResponse takes the response to a request of the current epoch. syncTime is the result of addWitness, if source is a witness.
 func (s *standby) addResponse(source ledger.NodeID, response *wire.Message) (hasAdded bool, syncTime time.Duration, err error) {
+	if len(s.finalized) > 0 {
+		return false, 0, nil
+	}
 	if source != s.source {
 		s.source, s.unfinalized = source, nil
 	}
 	lastHeight := s.getLastHeader().Height
 	isLatest, err := s.addBlocks(response.GetBlocks().GetBlocks())
 	s.attestCommitted()
-	if isLatest {
+	if isLatest && len(s.finalized) == 0 {
 		syncTime = s.addWitness(source)
 	}
 	return s.getLastHeader().Height > lastHeight, syncTime, err
@@ -225,15 +244,12 @@ func (s *standby) addBlocks(blocks []*wire.Block) (isLatest bool, err error) {
 		if header.EndsEpoch() && !isFinalized {
 			return false, nil
 		}
-		batches, err := s.parseSections(header, encoded.Batches)
+		block, err := s.parseSections(header, encoded)
 		if err != nil {
 			return false, err
 		}
-		if s.unfinalized = append(s.unfinalized, &consensus.Block{Header: header, Batches: batches}); isFinalized {
-			for _, block := range s.unfinalized {
-				l.commitFollowedBlock(block)
-			}
-			s.unfinalized = nil
+		if s.unfinalized = append(s.unfinalized, block); isFinalized {
+			s.resolveFinalized()
 		}
 		if header.EndsEpoch() {
 			return false, nil
@@ -246,18 +262,59 @@ func (s *standby) replacesPartnerSeat(header *ledger.Header) bool {
 	return header.Change.Seat != nil && ledger.CompanyID(header.Change.Seat.Company) != s.log.self.Cluster().Company
 }
 
-// parseSections returns the batches of this shard's section and of the cross section, if encoded has exactly those.
-func (s *standby) parseSections(header *ledger.Header, encoded [][]byte) ([]*ledger.Batch, error) {
-	l := s.log
-	batches, err := l.directory.ParseBatches(l.collection, encoded)
+// parseSections requires that encoded has the cross section and this shard's section, except for the bodies that a lane holds.
+func (s *standby) parseSections(header *ledger.Header, encoded *wire.Block) (*standbyBlock, error) {
+	l, shard := s.log, s.log.self.Cluster().Shard
+	batches, err := l.directory.ParseBatches(l.collection, encoded.Batches)
 	if err != nil {
 		return nil, err
 	}
-	shard, shardBatchCount := l.self.Cluster().Shard, 0
-	for shardBatchCount < len(batches) && batches[shardBatchCount].Section == shard {
-		shardBatchCount++
+	var digests []byte
+	if header.HasLanes() {
+		digests = ledger.RemoteDigests(encoded.RemoteDigests).GetSection(shard)
 	}
-	return batches, errors.Join(header.CheckSection(shard, batches[:shardBatchCount]), header.CheckSection(l.directory.ShardCount, batches[shardBatchCount:]))
+	block := &standbyBlock{Header: header}
+	block.shardSection, err = header.ParsePartialSection(shard, digests, batches)
+	block.crossBatches = slices.DeleteFunc(batches, func(batch *ledger.Batch) bool { return batch.Section != l.directory.ShardCount })
+	return block, errors.Join(err, header.CheckSection(l.directory.ShardCount, block.crossBatches))
+}
+
+// resolveFinalized takes the unfinalized chain once its last block is finalized, and commits what has its bodies.
+func (s *standby) resolveFinalized() {
+	for _, block := range s.unfinalized {
+		block.demand = s.log.mempool.ResolveSection(block.Header, block.shardSection, func(batches []*ledger.Batch) {
+			if block.shardSection.Batches = batches; block.demand != nil {
+				s.resumeAfterBodies()
+			}
+		})
+	}
+	s.finalized, s.unfinalized = append(s.finalized, s.unfinalized...), nil
+	s.commitResolved()
+}
+
+// commitResolved drops the blocks that the seat has delivered meanwhile.
+func (s *standby) commitResolved() {
+	for len(s.finalized) > 0 {
+		block := s.finalized[0]
+		isNext := block.Header.Height > s.log.history.committed.Height
+		if isNext && !block.shardSection.IsComplete() {
+			return
+		}
+		block.demand.Close()
+		if s.finalized = s.finalized[1:]; isNext {
+			s.log.commitFollowedBlock(&consensus.Block{Header: block.Header, Batches: slices.Concat(block.shardSection.Batches, block.crossBatches)})
+		}
+	}
+}
+
+func (s *standby) resumeAfterBodies() {
+	s.commitResolved()
+	s.attestCommitted()
+	if len(s.finalized) == 0 {
+		s.transfer.Cancel()
+		s.endedAt = time.Time{}
+		s.fetchBlocks()
+	}
 }
 
 func (s *standby) attestCommitted() {

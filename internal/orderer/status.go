@@ -168,6 +168,8 @@ func (l *collectionLog) describeRecoveryWait() string {
 		return fmt.Sprintf("blocks %d to %d from this cluster's other orderers", l.store.horizon, l.store.firstHeight-1)
 	case len(l.store.damagedHeights) > 0:
 		return fmt.Sprintf("%d damaged blocks from this cluster's other orderers", len(l.store.damagedHeights))
+	case l.laneWait.isWaiting():
+		return l.laneWait.describeWait()
 	case l.followerRecovery.needsWitnesses():
 		return "this cluster's other orderers to confirm that no other disk has superseded this one"
 	case !l.catchUp.holders.IsConfirmed():

@@ -39,6 +39,8 @@ const (
 	keyHorizon = 'i'
 	// keyCheckpointHistory has each stable checkpoint, with its height as the version. A restore returns to one of them.
 	keyCheckpointHistory = 'j'
+	// keyUnconfirmedHeight has, with a shard as its version, the highest backfilled block that omits a body of that shard. See laneWait.
+	keyUnconfirmedHeight = 'm'
 	// keyCheckpointVote has this orderer's last vote for a checkpoint.
 	keyCheckpointVote = 'q'
 	// keyCheckpointRecovery is empty. It is present from a start without a voting record until catchUp has the checkpoint.
@@ -257,11 +259,16 @@ func (s *logStore) SaveCommit(block *consensus.Block) {
 	if block.Certificate != nil {
 		s.SaveCertificate(block)
 	}
-	// A follower, whose blocks have no certificate, pools no batch of a shared collection.
-	if block.Header.CountBytes() > 0 && (block.Certificate != nil || len(s.collection.Committee) == 1) {
+	s.saveDigests(block)
+	s.disk.SetRecord(s.buildKey(keyCommit), block.Header.Height, block.Header.Encoded)
+}
+
+// saveDigests must follow each saveContent of a committed block, since the record is aligned with the block's locations.
+func (s *logStore) saveDigests(block *consensus.Block) {
+	// Without lanes a follower, whose blocks have no certificate, pools no batch of a shared collection.
+	if block.Header.CountBytes() > 0 && (block.Certificate != nil || len(s.collection.Committee) == 1 || block.Header.GetRules().HasLanes) {
 		s.disk.SetRecord(s.buildKey(keyDigests), block.Header.Height, wire.Encode(mempool.ListDigests(block)))
 	}
-	s.disk.SetRecord(s.buildKey(keyCommit), block.Header.Height, block.Header.Encoded)
 }
 
 func (s *logStore) SaveEpochEnd(epoch uint32, proof *wire.Blocks) {

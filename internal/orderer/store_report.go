@@ -142,8 +142,8 @@ func (s *logStore) findSeatShard(tip *ledger.Header, company ledger.CompanyID) (
 func (s *logStore) reportRequiredHeights(report *wire.CollectionReport, tip *ledger.Header) (err error) {
 	heights := make([]uint64, s.parameters.ShardCount)
 	report.RequiredHeights, heights[report.SeatShard] = heights, tip.Height
-	if !tip.HasOneSeat() {
-		return nil // The voters of a shared collection hold every shard's batches.
+	if !tip.HasOneSeat() && !tip.HasLanes() {
+		return nil // Without lanes, the voters of a shared collection hold every shard's batches.
 	}
 	maxCount := uint64(maxScannedHeaders)
 	if s.collection.LogRetention != nil {

@@ -22,7 +22,7 @@ func (n *Node) RunVariants(rotationPeriod time.Duration, variants ...byzantine.V
 		w.SendObservers = append(w.SendObservers, w.checkSecret)
 	}
 	return n.MakeByzantine(byzantine.NewFactory(byzantine.Options{
-		Variants: variants, RotationPeriod: rotationPeriod, GetCommittee: w.GetCommittee,
+		Variants: variants, RotationPeriod: rotationPeriod, GetCommittee: w.GetCommittee, NewHonest: w.newMachine,
 		OnAct: func(name string) { w.Counters[GetActCounterName(n.ID.Role(), name)]++ },
 		IsIdle: func() bool {
 			previousCount := transactionCount

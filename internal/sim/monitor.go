@@ -144,6 +144,12 @@ func (m *monitor) observeMessage(from, to ledger.NodeID, message *wire.Message) 
 	switch body := message.Body.(type) {
 	case *wire.Message_Votes:
 		m.votes.observeVotes(from, c.collection, body.Votes)
+	case *wire.Message_Lane:
+		if body.Lane.GetReport() != nil {
+			w.Counters["event/lane report"]++
+		} else if body.Lane.GetMissedBatch() {
+			w.Counters["event/lane batch fetched by a voter"]++
+		}
 	case *wire.Message_TermStart:
 		m.votes.observeReport(from, c.collection, body.TermStart.GetReport())
 	case *wire.Message_Proposal:

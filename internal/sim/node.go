@@ -7,6 +7,7 @@ import (
 	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/orderer"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
@@ -54,6 +55,15 @@ type Node struct {
 	startedAt time.Duration
 	// wireVersion is the newest that the node supports from its next start.
 	wireVersion wire.ProtocolVersion
+}
+
+// newMachine is the factory of an honest node.
+func (w *World) newMachine(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, store kv.Store) (node.Machine, error) {
+	machine, err := daemon.NewMachine(env, config, directory, store)
+	if o, isOrderer := machine.(*orderer.Orderer); isOrderer {
+		o.SetBusyBytesPerSecond(w.BusyBytesPerSecond)
+	}
+	return machine, err
 }
 
 func (n *Node) buildMachine(env node.Env) (node.Machine, error) {

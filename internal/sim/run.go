@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,7 @@ func RunSeed(seed uint64, options Options) (result Result) {
 		result.Err = err
 		return result
 	}
+	w.BusyBytesPerSecond = drawBusyBytesPerSecond(seed)
 	if HasByzantineNodes(seed) {
 		w.drawByzantineNodes()
 	}
@@ -64,6 +66,11 @@ func RunSeed(seed uint64, options Options) (result Result) {
 	}
 	result.EventHash, result.Counters = w.Network.GetEventHash(), w.Counters
 	return result
+}
+
+// drawBusyBytesPerSecond makes half of the seeds use lanes under any load, and a quarter change between the routes.
+func drawBusyBytesPerSecond(seed uint64) int {
+	return drawElement(rand.New(rand.NewPCG(seed, 53)), []int{0, 1, 1, 32 << 10})
 }
 
 // RunSeeds runs seedCount seeds from firstSeed on workerCount goroutines, until

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/bench/workload"
-	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/sim/simnet"
@@ -57,7 +56,9 @@ type World struct {
 	AvoidedOrderers []ledger.NodeID
 	// MaxDocumentBytes, a power of two, bounds the values that DrawArrival writes.
 	MaxDocumentBytes int
-	Counters         Counters
+	// BusyBytesPerSecond is the argument of Orderer.SetBusyBytesPerSecond at each start of an orderer.
+	BusyBytesPerSecond int
+	Counters           Counters
 
 	options   Options
 	nodesByID map[ledger.NodeID]*Node
@@ -93,7 +94,7 @@ func NewWorld(seed uint64, topology Topology, options Options) (*World, error) {
 		w.Collections = append(w.Collections, directory.FindCollection(w.Parameters.ComputeCollectionID(collection.Name)))
 	}
 	for index, config := range d.consortium.Nodes {
-		n := &Node{ID: ledger.NodeID(config.Node), Config: config, Factory: daemon.NewMachine, world: w, wireVersion: wire.CurrentVersion}
+		n := &Node{ID: ledger.NodeID(config.Node), Config: config, Factory: w.newMachine, world: w, wireVersion: wire.CurrentVersion}
 		n.Directory = w.GetDirectory(n.ID.Cluster().Company)
 		if store := d.initialStores[index]; store != nil {
 			n.Store = store.Clone()

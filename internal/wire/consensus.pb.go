@@ -297,7 +297,8 @@ type Proposal struct {
 	Reports []*Report `protobuf:"bytes,5,rep,name=reports,proto3" json:"reports,omitempty"`
 	// By seat, the index of the orderer that relays the cluster's votes.
 	Relays []uint32 `protobuf:"varint,6,rep,packed,name=relays,proto3" json:"relays,omitempty"`
-	// By shard, the concatenated digests of the remote sections' batches.
+	// By shard, the concatenated digests of the remote sections' batches. If the block has a batch that travels
+	// in a lane, it lists every shard's section, and batch_digests lists only the cross section.
 	RemoteDigests [][]byte `protobuf:"bytes,14,rep,name=remote_digests,json=remoteDigests,proto3" json:"remote_digests,omitempty"`
 	// An encoded Availability with the summaries and certificates of those batches.
 	Availability  []byte `protobuf:"bytes,15,opt,name=availability,proto3" json:"availability,omitempty"`
@@ -398,7 +399,7 @@ type Block struct {
 	Batches [][]byte               `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
 	// A notarization or finalization, when the block is sent to a peer.
 	Certificate *Votes `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	// As in Proposal.
+	// By shard, all digests of each section that is remote, or of which batches omits a body that a lane holds.
 	RemoteDigests [][]byte `protobuf:"bytes,4,rep,name=remote_digests,json=remoteDigests,proto3" json:"remote_digests,omitempty"`
 	// In a response to BlockRequest.omit_batches, in place of batches: by section, their concatenated digests.
 	OmittedDigests [][]byte `protobuf:"bytes,5,rep,name=omitted_digests,json=omittedDigests,proto3" json:"omitted_digests,omitempty"`

@@ -1366,7 +1366,7 @@ type Delivery struct {
 	CrossBatches [][]byte `protobuf:"bytes,4,rep,name=cross_batches,json=crossBatches,proto3" json:"cross_batches,omitempty"`
 	// In a stream into the firewall, an empty element above stands for an omitted batch. These are their digests, concatenated.
 	OmittedDigests []byte `protobuf:"bytes,5,opt,name=omitted_digests,json=omittedDigests,proto3" json:"omitted_digests,omitempty"`
-	// From a voter to another cluster, in place of shard_batches if that section is remote: the concatenated digests.
+	// From a voter to another cluster, if that section is remote or shard_batches omits a body that the lane holds: all of its digests, concatenated.
 	ShardDigests  []byte `protobuf:"bytes,15,opt,name=shard_digests,json=shardDigests,proto3" json:"shard_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

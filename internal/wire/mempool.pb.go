@@ -91,7 +91,11 @@ type Batches struct {
 	// The ID of a submission that the sender, an orderer of the receiver's cluster, has begun to upload to other members.
 	UploadingSubmissionId []byte `protobuf:"bytes,6,opt,name=uploading_submission_id,json=uploadingSubmissionId,proto3" json:"uploading_submission_id,omitempty"`
 	// The origin may still be sending these fanned-out batches to other members, so a leader does not propose them yet.
-	EarlyCopy     bool `protobuf:"varint,7,opt,name=early_copy,json=earlyCopy,proto3" json:"early_copy,omitempty"`
+	EarlyCopy bool `protobuf:"varint,7,opt,name=early_copy,json=earlyCopy,proto3" json:"early_copy,omitempty"`
+	// Since format 5: the batches travel in their lane, so the other members need no copy from the leader.
+	InLane bool `protobuf:"varint,8,opt,name=in_lane,json=inLane,proto3" json:"in_lane,omitempty"`
+	// With in_lane, the shard of the batches in digests. The sender or its company's cluster of that shard has their bodies.
+	LaneShard     uint32 `protobuf:"varint,9,opt,name=lane_shard,json=laneShard,proto3" json:"lane_shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +172,20 @@ func (x *Batches) GetEarlyCopy() bool {
 	return false
 }
 
+func (x *Batches) GetInLane() bool {
+	if x != nil {
+		return x.InLane
+	}
+	return false
+}
+
+func (x *Batches) GetLaneShard() uint32 {
+	if x != nil {
+		return x.LaneShard
+	}
+	return 0
+}
+
 // BatchFetch asks for batches by digest.
 type BatchFetch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -231,10 +249,8 @@ type BlockDigests struct {
 	Digests []byte `protobuf:"bytes,2,opt,name=digests,proto3" json:"digests,omitempty"`
 	// Only on disk: the origins of the block's recovery batches.
 	RecoveredOrderers []uint32 `protobuf:"varint,3,rep,packed,name=recovered_orderers,json=recoveredOrderers,proto3" json:"recovered_orderers,omitempty"`
-	// Only in a BatchFetch between voters: the indexes of these batches in Block.batches, so that only they are read.
-	BatchIndexes  []uint32 `protobuf:"varint,4,rep,packed,name=batch_indexes,json=batchIndexes,proto3" json:"batch_indexes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BlockDigests) Reset() {
@@ -284,13 +300,6 @@ func (x *BlockDigests) GetDigests() []byte {
 func (x *BlockDigests) GetRecoveredOrderers() []uint32 {
 	if x != nil {
 		return x.RecoveredOrderers
-	}
-	return nil
-}
-
-func (x *BlockDigests) GetBatchIndexes() []uint32 {
-	if x != nil {
-		return x.BatchIndexes
 	}
 	return nil
 }
@@ -718,11 +727,248 @@ func (x *StoredBlock) GetLocations() []*BatchLocation {
 	return nil
 }
 
+// LaneMessage concerns the batches of a shared collection that travel in lanes. Since format 5.
+type LaneMessage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Body:
+	//
+	//	*LaneMessage_Report
+	//	*LaneMessage_StatusRequest
+	//	*LaneMessage_Status
+	//	*LaneMessage_MissedBatch
+	Body          isLaneMessage_Body `protobuf_oneof:"body"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LaneMessage) Reset() {
+	*x = LaneMessage{}
+	mi := &file_cordon_v1_mempool_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LaneMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LaneMessage) ProtoMessage() {}
+
+func (x *LaneMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_mempool_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LaneMessage.ProtoReflect.Descriptor instead.
+func (*LaneMessage) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_mempool_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LaneMessage) GetBody() isLaneMessage_Body {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *LaneMessage) GetReport() *LaneReport {
+	if x != nil {
+		if x, ok := x.Body.(*LaneMessage_Report); ok {
+			return x.Report
+		}
+	}
+	return nil
+}
+
+func (x *LaneMessage) GetStatusRequest() bool {
+	if x != nil {
+		if x, ok := x.Body.(*LaneMessage_StatusRequest); ok {
+			return x.StatusRequest
+		}
+	}
+	return false
+}
+
+func (x *LaneMessage) GetStatus() *LaneStatus {
+	if x != nil {
+		if x, ok := x.Body.(*LaneMessage_Status); ok {
+			return x.Status
+		}
+	}
+	return nil
+}
+
+func (x *LaneMessage) GetMissedBatch() bool {
+	if x != nil {
+		if x, ok := x.Body.(*LaneMessage_MissedBatch); ok {
+			return x.MissedBatch
+		}
+	}
+	return false
+}
+
+type isLaneMessage_Body interface {
+	isLaneMessage_Body()
+}
+
+type LaneMessage_Report struct {
+	// From a follower to its company's voters.
+	Report *LaneReport `protobuf:"bytes,1,opt,name=report,proto3,oneof"`
+}
+
+type LaneMessage_StatusRequest struct {
+	// Between the orderers of a company.
+	StatusRequest bool `protobuf:"varint,2,opt,name=status_request,json=statusRequest,proto3,oneof"`
+}
+
+type LaneMessage_Status struct {
+	Status *LaneStatus `protobuf:"bytes,3,opt,name=status,proto3,oneof"`
+}
+
+type LaneMessage_MissedBatch struct {
+	// From a voter to an origin of another member: the voter had to fetch one of that origin's batches.
+	MissedBatch bool `protobuf:"varint,4,opt,name=missed_batch,json=missedBatch,proto3,oneof"`
+}
+
+func (*LaneMessage_Report) isLaneMessage_Body() {}
+
+func (*LaneMessage_StatusRequest) isLaneMessage_Body() {}
+
+func (*LaneMessage_Status) isLaneMessage_Body() {}
+
+func (*LaneMessage_MissedBatch) isLaneMessage_Body() {}
+
+// LaneReport states that the sender has synced batches of its shard, and has verified them unless it is exempt.
+type LaneReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Encoded BatchSummary messages.
+	Summaries [][]byte `protobuf:"bytes,1,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	// The same, for the batches that arrived with Batches.early_copy.
+	EarlySummaries [][]byte `protobuf:"bytes,2,rep,name=early_summaries,json=earlySummaries,proto3" json:"early_summaries,omitempty"`
+	// The sender's delivered height. A recovery batch of the sender in a later block voids the report.
+	Height        uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LaneReport) Reset() {
+	*x = LaneReport{}
+	mi := &file_cordon_v1_mempool_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LaneReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LaneReport) ProtoMessage() {}
+
+func (x *LaneReport) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_mempool_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LaneReport.ProtoReflect.Descriptor instead.
+func (*LaneReport) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_mempool_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LaneReport) GetSummaries() [][]byte {
+	if x != nil {
+		return x.Summaries
+	}
+	return nil
+}
+
+func (x *LaneReport) GetEarlySummaries() [][]byte {
+	if x != nil {
+		return x.EarlySummaries
+	}
+	return nil
+}
+
+func (x *LaneReport) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+// LaneStatus answers LaneMessage.status_request.
+type LaneStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender has synced its shard's batches of all retained blocks through this height.
+	StoredHeight uint64 `protobuf:"varint,1,opt,name=stored_height,json=storedHeight,proto3" json:"stored_height,omitempty"`
+	// The sender reports the batches that it receives.
+	IsReporting   bool `protobuf:"varint,2,opt,name=is_reporting,json=isReporting,proto3" json:"is_reporting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LaneStatus) Reset() {
+	*x = LaneStatus{}
+	mi := &file_cordon_v1_mempool_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LaneStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LaneStatus) ProtoMessage() {}
+
+func (x *LaneStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_mempool_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LaneStatus.ProtoReflect.Descriptor instead.
+func (*LaneStatus) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_mempool_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LaneStatus) GetStoredHeight() uint64 {
+	if x != nil {
+		return x.StoredHeight
+	}
+	return 0
+}
+
+func (x *LaneStatus) GetIsReporting() bool {
+	if x != nil {
+		return x.IsReporting
+	}
+	return false
+}
+
 var File_cordon_v1_mempool_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_mempool_proto_rawDesc = "" +
 	"\n" +
-	"\x17cordon/v1/mempool.proto\x12\tcordon.v1\x1a\x16cordon/v1/ledger.proto\"\xdf\x01\n" +
+	"\x17cordon/v1/mempool.proto\x12\tcordon.v1\x1a\x16cordon/v1/ledger.proto\"\x97\x02\n" +
 	"\aBatches\x12\x18\n" +
 	"\abatches\x18\x01 \x03(\fR\abatches\x12\x18\n" +
 	"\aoverdue\x18\x02 \x01(\bR\aoverdue\x12\x18\n" +
@@ -730,16 +976,18 @@ const file_cordon_v1_mempool_proto_rawDesc = "" +
 	"\x06fanout\x18\x05 \x01(\x0e2\x11.cordon.v1.FanoutR\x06fanout\x126\n" +
 	"\x17uploading_submission_id\x18\x06 \x01(\fR\x15uploadingSubmissionId\x12\x1d\n" +
 	"\n" +
-	"early_copy\x18\a \x01(\bR\tearlyCopyJ\x04\b\x03\x10\x04\"l\n" +
+	"early_copy\x18\a \x01(\bR\tearlyCopy\x12\x17\n" +
+	"\ain_lane\x18\b \x01(\bR\x06inLane\x12\x1d\n" +
+	"\n" +
+	"lane_shard\x18\t \x01(\rR\tlaneShardJ\x04\b\x03\x10\x04\"l\n" +
 	"\n" +
 	"BatchFetch\x12'\n" +
 	"\x0foffered_digests\x18\x01 \x01(\fR\x0eofferedDigests\x12/\n" +
-	"\x06blocks\x18\x03 \x03(\v2\x17.cordon.v1.BlockDigestsR\x06blocksJ\x04\b\x02\x10\x03\"\x94\x01\n" +
+	"\x06blocks\x18\x03 \x03(\v2\x17.cordon.v1.BlockDigestsR\x06blocksJ\x04\b\x02\x10\x03\"u\n" +
 	"\fBlockDigests\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\adigests\x18\x02 \x01(\fR\adigests\x12-\n" +
-	"\x12recovered_orderers\x18\x03 \x03(\rR\x11recoveredOrderers\x12#\n" +
-	"\rbatch_indexes\x18\x04 \x03(\rR\fbatchIndexes\"\xd7\x02\n" +
+	"\x12recovered_orderers\x18\x03 \x03(\rR\x11recoveredOrderersJ\x04\b\x04\x10\x05\"\xd7\x02\n" +
 	"\fBatchSummary\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\rR\x06origin\x12\x1f\n" +
@@ -773,7 +1021,22 @@ const file_cordon_v1_mempool_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x18\n" +
 	"\abatches\x18\x02 \x03(\fR\abatches\x12%\n" +
 	"\x0eremote_digests\x18\x04 \x03(\fR\rremoteDigests\x126\n" +
-	"\tlocations\x18\x05 \x03(\v2\x18.cordon.v1.BatchLocationR\tlocations*_\n" +
+	"\tlocations\x18\x05 \x03(\v2\x18.cordon.v1.BatchLocationR\tlocations\"\xc5\x01\n" +
+	"\vLaneMessage\x12/\n" +
+	"\x06report\x18\x01 \x01(\v2\x15.cordon.v1.LaneReportH\x00R\x06report\x12'\n" +
+	"\x0estatus_request\x18\x02 \x01(\bH\x00R\rstatusRequest\x12/\n" +
+	"\x06status\x18\x03 \x01(\v2\x15.cordon.v1.LaneStatusH\x00R\x06status\x12#\n" +
+	"\fmissed_batch\x18\x04 \x01(\bH\x00R\vmissedBatchB\x06\n" +
+	"\x04body\"k\n" +
+	"\n" +
+	"LaneReport\x12\x1c\n" +
+	"\tsummaries\x18\x01 \x03(\fR\tsummaries\x12'\n" +
+	"\x0fearly_summaries\x18\x02 \x03(\fR\x0eearlySummaries\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\"T\n" +
+	"\n" +
+	"LaneStatus\x12#\n" +
+	"\rstored_height\x18\x01 \x01(\x04R\fstoredHeight\x12!\n" +
+	"\fis_reporting\x18\x02 \x01(\bR\visReporting*_\n" +
 	"\x06Fanout\x12\x16\n" +
 	"\x12FANOUT_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fFANOUT_TO_RELAY\x10\x01\x12\x15\n" +
@@ -793,7 +1056,7 @@ func file_cordon_v1_mempool_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_mempool_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_mempool_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_cordon_v1_mempool_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_cordon_v1_mempool_proto_goTypes = []any{
 	(Fanout)(0),              // 0: cordon.v1.Fanout
 	(*Batches)(nil),          // 1: cordon.v1.Batches
@@ -805,21 +1068,26 @@ var file_cordon_v1_mempool_proto_goTypes = []any{
 	(*Availability)(nil),     // 7: cordon.v1.Availability
 	(*BatchLocation)(nil),    // 8: cordon.v1.BatchLocation
 	(*StoredBlock)(nil),      // 9: cordon.v1.StoredBlock
-	(*MinimumPosition)(nil),  // 10: cordon.v1.MinimumPosition
-	(*Signature)(nil),        // 11: cordon.v1.Signature
+	(*LaneMessage)(nil),      // 10: cordon.v1.LaneMessage
+	(*LaneReport)(nil),       // 11: cordon.v1.LaneReport
+	(*LaneStatus)(nil),       // 12: cordon.v1.LaneStatus
+	(*MinimumPosition)(nil),  // 13: cordon.v1.MinimumPosition
+	(*Signature)(nil),        // 14: cordon.v1.Signature
 }
 var file_cordon_v1_mempool_proto_depIdxs = []int32{
 	0,  // 0: cordon.v1.Batches.fanout:type_name -> cordon.v1.Fanout
 	3,  // 1: cordon.v1.BatchFetch.blocks:type_name -> cordon.v1.BlockDigests
-	10, // 2: cordon.v1.BatchSummary.minimums:type_name -> cordon.v1.MinimumPosition
-	11, // 3: cordon.v1.AvailabilityVote.signature:type_name -> cordon.v1.Signature
+	13, // 2: cordon.v1.BatchSummary.minimums:type_name -> cordon.v1.MinimumPosition
+	14, // 3: cordon.v1.AvailabilityVote.signature:type_name -> cordon.v1.Signature
 	6,  // 4: cordon.v1.Availability.votes:type_name -> cordon.v1.AvailabilityVote
 	8,  // 5: cordon.v1.StoredBlock.locations:type_name -> cordon.v1.BatchLocation
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	11, // 6: cordon.v1.LaneMessage.report:type_name -> cordon.v1.LaneReport
+	12, // 7: cordon.v1.LaneMessage.status:type_name -> cordon.v1.LaneStatus
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_mempool_proto_init() }
@@ -828,13 +1096,19 @@ func file_cordon_v1_mempool_proto_init() {
 		return
 	}
 	file_cordon_v1_ledger_proto_init()
+	file_cordon_v1_mempool_proto_msgTypes[9].OneofWrappers = []any{
+		(*LaneMessage_Report)(nil),
+		(*LaneMessage_StatusRequest)(nil),
+		(*LaneMessage_Status)(nil),
+		(*LaneMessage_MissedBatch)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_mempool_proto_rawDesc), len(file_cordon_v1_mempool_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

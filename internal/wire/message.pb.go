@@ -132,6 +132,7 @@ type Message struct {
 	//	*Message_Batches
 	//	*Message_BatchFetch
 	//	*Message_Availability
+	//	*Message_Lane
 	//	*Message_Ping
 	//	*Message_BlockInterval
 	//	*Message_RetentionStatus
@@ -464,6 +465,15 @@ func (x *Message) GetAvailability() *Availability {
 	return nil
 }
 
+func (x *Message) GetLane() *LaneMessage {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Lane); ok {
+			return x.Lane
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetPing() *Ping {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Ping); ok {
@@ -759,6 +769,11 @@ type Message_Availability struct {
 	Availability *Availability `protobuf:"bytes,53,opt,name=availability,proto3,oneof"`
 }
 
+type Message_Lane struct {
+	// Since format 5.
+	Lane *LaneMessage `protobuf:"bytes,170,opt,name=lane,proto3,oneof"`
+}
+
 type Message_Ping struct {
 	// Between the orderers of a cluster.
 	Ping *Ping `protobuf:"bytes,42,opt,name=ping,proto3,oneof"`
@@ -894,6 +909,8 @@ func (*Message_Batches) isMessage_Body() {}
 func (*Message_BatchFetch) isMessage_Body() {}
 
 func (*Message_Availability) isMessage_Body() {}
+
+func (*Message_Lane) isMessage_Body() {}
 
 func (*Message_Ping) isMessage_Body() {}
 
@@ -2529,7 +2546,7 @@ var File_cordon_v1_message_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\xb6\x16\n" +
+	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\xe5\x16\n" +
 	"\aMessage\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -2570,7 +2587,8 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\abatches\x18\b \x01(\v2\x12.cordon.v1.BatchesH\x00R\abatches\x128\n" +
 	"\vbatch_fetch\x184 \x01(\v2\x15.cordon.v1.BatchFetchH\x00R\n" +
 	"batchFetch\x12=\n" +
-	"\favailability\x185 \x01(\v2\x17.cordon.v1.AvailabilityH\x00R\favailability\x12%\n" +
+	"\favailability\x185 \x01(\v2\x17.cordon.v1.AvailabilityH\x00R\favailability\x12-\n" +
+	"\x04lane\x18\xaa\x01 \x01(\v2\x16.cordon.v1.LaneMessageH\x00R\x04lane\x12%\n" +
 	"\x04ping\x18* \x01(\v2\x0f.cordon.v1.PingH\x00R\x04ping\x12A\n" +
 	"\x0eblock_interval\x18o \x01(\v2\x18.cordon.v1.BlockIntervalH\x00R\rblockInterval\x12H\n" +
 	"\x10retention_status\x18\x8c\x01 \x01(\v2\x1a.cordon.v1.RetentionStatusH\x00R\x0fretentionStatus\x12<\n" +
@@ -2789,21 +2807,22 @@ var file_cordon_v1_message_proto_goTypes = []any{
 	(*Batches)(nil),                // 35: cordon.v1.Batches
 	(*BatchFetch)(nil),             // 36: cordon.v1.BatchFetch
 	(*Availability)(nil),           // 37: cordon.v1.Availability
-	(*Attestations)(nil),           // 38: cordon.v1.Attestations
-	(*StableCheckpoint)(nil),       // 39: cordon.v1.StableCheckpoint
-	(*AnchorRequest)(nil),          // 40: cordon.v1.AnchorRequest
-	(*Anchor)(nil),                 // 41: cordon.v1.Anchor
-	(*HistoryRequest)(nil),         // 42: cordon.v1.HistoryRequest
-	(*HistoryPage)(nil),            // 43: cordon.v1.HistoryPage
-	(*Renewal)(nil),                // 44: cordon.v1.Renewal
-	(*FetchControl)(nil),           // 45: cordon.v1.FetchControl
-	(*Delivery)(nil),               // 46: cordon.v1.Delivery
-	(*Release)(nil),                // 47: cordon.v1.Release
-	(*StreamedBatch)(nil),          // 48: cordon.v1.StreamedBatch
-	(*ExecutorMessage)(nil),        // 49: cordon.v1.ExecutorMessage
-	(*Incarnation)(nil),            // 50: cordon.v1.Incarnation
-	(*ChangeApproval)(nil),         // 51: cordon.v1.ChangeApproval
-	(*ReleaseKeyAnnouncement)(nil), // 52: cordon.v1.ReleaseKeyAnnouncement
+	(*LaneMessage)(nil),            // 38: cordon.v1.LaneMessage
+	(*Attestations)(nil),           // 39: cordon.v1.Attestations
+	(*StableCheckpoint)(nil),       // 40: cordon.v1.StableCheckpoint
+	(*AnchorRequest)(nil),          // 41: cordon.v1.AnchorRequest
+	(*Anchor)(nil),                 // 42: cordon.v1.Anchor
+	(*HistoryRequest)(nil),         // 43: cordon.v1.HistoryRequest
+	(*HistoryPage)(nil),            // 44: cordon.v1.HistoryPage
+	(*Renewal)(nil),                // 45: cordon.v1.Renewal
+	(*FetchControl)(nil),           // 46: cordon.v1.FetchControl
+	(*Delivery)(nil),               // 47: cordon.v1.Delivery
+	(*Release)(nil),                // 48: cordon.v1.Release
+	(*StreamedBatch)(nil),          // 49: cordon.v1.StreamedBatch
+	(*ExecutorMessage)(nil),        // 50: cordon.v1.ExecutorMessage
+	(*Incarnation)(nil),            // 51: cordon.v1.Incarnation
+	(*ChangeApproval)(nil),         // 52: cordon.v1.ChangeApproval
+	(*ReleaseKeyAnnouncement)(nil), // 53: cordon.v1.ReleaseKeyAnnouncement
 }
 var file_cordon_v1_message_proto_depIdxs = []int32{
 	26, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
@@ -2833,42 +2852,43 @@ var file_cordon_v1_message_proto_depIdxs = []int32{
 	35, // 24: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
 	36, // 25: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
 	37, // 26: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
-	6,  // 27: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
-	20, // 28: cordon.v1.Message.block_interval:type_name -> cordon.v1.BlockInterval
-	18, // 29: cordon.v1.Message.retention_status:type_name -> cordon.v1.RetentionStatus
-	19, // 30: cordon.v1.Message.version_hold:type_name -> cordon.v1.VersionHold
-	5,  // 31: cordon.v1.Message.partner_check:type_name -> cordon.v1.PartnerCheck
-	38, // 32: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
-	39, // 33: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	40, // 34: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
-	41, // 35: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
-	42, // 36: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
-	43, // 37: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
-	44, // 38: cordon.v1.Message.renewal:type_name -> cordon.v1.Renewal
-	45, // 39: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
-	46, // 40: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
-	47, // 41: cordon.v1.Message.release:type_name -> cordon.v1.Release
-	21, // 42: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
-	22, // 43: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
-	48, // 44: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
-	49, // 45: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
-	10, // 46: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
-	50, // 47: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
-	39, // 48: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	15, // 49: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
-	46, // 50: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
-	50, // 51: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
-	51, // 52: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
-	39, // 53: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	52, // 54: cordon.v1.Probe.release_key:type_name -> cordon.v1.ReleaseKeyAnnouncement
-	39, // 55: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	23, // 56: cordon.v1.BundleReceipts.answers:type_name -> cordon.v1.Receipts
-	0,  // 57: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	38, // 27: cordon.v1.Message.lane:type_name -> cordon.v1.LaneMessage
+	6,  // 28: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
+	20, // 29: cordon.v1.Message.block_interval:type_name -> cordon.v1.BlockInterval
+	18, // 30: cordon.v1.Message.retention_status:type_name -> cordon.v1.RetentionStatus
+	19, // 31: cordon.v1.Message.version_hold:type_name -> cordon.v1.VersionHold
+	5,  // 32: cordon.v1.Message.partner_check:type_name -> cordon.v1.PartnerCheck
+	39, // 33: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
+	40, // 34: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	41, // 35: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
+	42, // 36: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
+	43, // 37: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
+	44, // 38: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
+	45, // 39: cordon.v1.Message.renewal:type_name -> cordon.v1.Renewal
+	46, // 40: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
+	47, // 41: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
+	48, // 42: cordon.v1.Message.release:type_name -> cordon.v1.Release
+	21, // 43: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
+	22, // 44: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
+	49, // 45: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
+	50, // 46: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
+	10, // 47: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
+	51, // 48: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
+	40, // 49: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	15, // 50: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
+	47, // 51: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
+	51, // 52: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
+	52, // 53: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
+	40, // 54: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	53, // 55: cordon.v1.Probe.release_key:type_name -> cordon.v1.ReleaseKeyAnnouncement
+	40, // 56: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	23, // 57: cordon.v1.BundleReceipts.answers:type_name -> cordon.v1.Receipts
+	0,  // 58: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_message_proto_init() }
@@ -2912,6 +2932,7 @@ func file_cordon_v1_message_proto_init() {
 		(*Message_Batches)(nil),
 		(*Message_BatchFetch)(nil),
 		(*Message_Availability)(nil),
+		(*Message_Lane)(nil),
 		(*Message_Ping)(nil),
 		(*Message_BlockInterval)(nil),
 		(*Message_RetentionStatus)(nil),

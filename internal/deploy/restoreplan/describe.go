@@ -82,10 +82,20 @@ func (p *Plan) hasStoresFrom(minTime time.Time) bool {
 }
 
 // lacksSupplier reports whether the company's approved changes omit every other member that has the blocks after the tip.
-// A closure is described by itself.
+// With lanes the seat cannot supply the other clusters, so the tip of each shard's stores counts too. A closure is described by itself.
 func (p *Plan) lacksSupplier() bool {
-	return !p.Tip.HasOneSeat() && slices.ContainsFunc(p.Collection.ListMembershipChanges(), func(change *ledger.MembershipChange) bool {
-		remaining := slices.DeleteFunc(p.Tip.ListMembers(), func(member ledger.CompanyID) bool { return change.Omits(p.Collection, member) })
+	tips := []*ledger.Header{p.Tip}
+	for shard := range p.Checkpoints {
+		if stores := p.orderers.selectShard(shard); p.Tip.HasLanes() && len(stores) > 0 {
+			tips = append(tips, stores[0].tip)
+		}
+	}
+	return !p.Tip.HasOneSeat() && slices.ContainsFunc(tips, p.lacksSupplierAfter)
+}
+
+func (p *Plan) lacksSupplierAfter(tip *ledger.Header) bool {
+	return slices.ContainsFunc(p.Collection.ListMembershipChanges(), func(change *ledger.MembershipChange) bool {
+		remaining := slices.DeleteFunc(tip.ListMembers(), func(member ledger.CompanyID) bool { return change.Omits(p.Collection, member) })
 		return !change.Closes && len(remaining) == 1
 	})
 }

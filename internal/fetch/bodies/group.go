@@ -82,8 +82,7 @@ func (g *group) buildQuery(source ledger.NodeID) *wire.Message {
 		if b.group != g {
 			continue
 		}
-		r := b.selectReference()
-		request := &r.demand.request
+		request := &b.selectReference().demand.request
 		if request.Height == 0 || !servesBlocks {
 			query.OfferedDigests = append(query.OfferedDigests, b.digest[:]...)
 			continue
@@ -95,10 +94,7 @@ func (g *group) buildQuery(source ledger.NodeID) *wire.Message {
 		if index < 0 {
 			index, query.Blocks = len(query.Blocks), append(query.Blocks, &wire.BlockDigests{Height: request.Height})
 		}
-		block := query.Blocks[index]
-		if block.Digests = append(block.Digests, b.digest[:]...); request.IsWholeBlock {
-			block.BatchIndexes = append(block.BatchIndexes, uint32(r.index))
-		}
+		query.Blocks[index].Digests = append(query.Blocks[index].Digests, b.digest[:]...)
 	}
 	return &wire.Message{Body: &wire.Message_BatchFetch{BatchFetch: query}}
 }

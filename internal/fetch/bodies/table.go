@@ -20,8 +20,6 @@ type Request struct {
 	// Height is that of the block with the batches, or zero. IsFinal means that this block is known to commit.
 	Height  uint64
 	IsFinal bool
-	// IsWholeBlock means that Digests lists the block's batches as every source stores them.
-	IsWholeBlock bool
 
 	Sources []ledger.NodeID
 	// PreferredSource, unless zero, is asked at once.

@@ -96,7 +96,7 @@ func (o *testOrderer) GetBlockInterval() time.Duration           { return o.comp
 func (o *testOrderer) CommitFollowedBlock(*consensus.Block)      { o.committedHeight++ }
 func (o *testOrderer) GetStatus() node.Status                    { return node.Status{} }
 
-func (o *testOrderer) ResolveSection(*ledger.Header, []byte, func([]*ledger.Batch)) {
+func (o *testOrderer) ResolveSection(*ledger.Header, ledger.PartialSection, func([]*ledger.Batch)) {
 	o.t.Error("a shared collection has a remote section")
 }
 

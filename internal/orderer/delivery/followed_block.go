@@ -1,8 +1,6 @@
 package delivery
 
 import (
-	"bytes"
-	"fmt"
 	"slices"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -14,8 +12,8 @@ import (
 type followedBlock struct {
 	tally
 	shardBatches, crossBatches []*ledger.Batch
-	// missingDigests is set until shardBatches holds the bodies of a remote section.
-	missingDigests []byte
+	// unresolved has digests until shardBatches holds the bodies of a remote section, or those that the voter has left to the lane.
+	unresolved ledger.PartialSection
 	// byteCount is the size of the block's message.
 	byteCount int
 }
@@ -34,16 +32,19 @@ func (m *member) parseFollowedBlock(header *ledger.Header, votingShard int, enco
 	if block.crossBatches, err = m.parseSection(header, shardCount, encoded.CrossBatches); err != nil {
 		return nil, err
 	}
-	if !header.IsRemoteSection(own.Shard, votingShard, shardCount) {
+	if !header.IsRemoteSection(own.Shard, votingShard, shardCount) && (!header.HasLanes() || len(encoded.ShardDigests) == 0) {
 		block.shardBatches, err = m.parseSection(header, own.Shard, encoded.ShardBatches)
 		return block, err
 	}
-	if !header.HasSectionDigests(own.Shard, encoded.ShardDigests) {
-		return nil, fmt.Errorf("digests of section %d of block %d do not match its header", own.Shard, header.Height)
+	supplied, err := m.Directory.ParseBatches(m.Collection, encoded.ShardBatches)
+	if err != nil {
+		return nil, err
 	}
-	block.missingDigests = bytes.Clone(encoded.ShardDigests)
-	return block, nil
+	block.unresolved, err = header.ParsePartialSection(own.Shard, encoded.ShardDigests, supplied)
+	return block, err
 }
+
+func (b *followedBlock) lacksBodies() bool { return len(b.unresolved.Digests) > 0 }
 
 func (m *member) parseSection(header *ledger.Header, section int, encoded [][]byte) ([]*ledger.Batch, error) {
 	batches, err := m.Directory.ParseBatches(m.Collection, encoded)

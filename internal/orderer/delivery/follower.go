@@ -197,9 +197,9 @@ func (f *follower) acceptBlock(block *followedBlock) {
 	f.noteAcceptedBlock(block)
 	f.backups.noteAttestedBlock(block.header.Height)
 	f.attested = append(f.attested, block)
-	if len(block.missingDigests) > 0 && !f.isCommitted(block) {
-		f.log.ResolveSection(block.header, block.missingDigests, func(batches []*ledger.Batch) {
-			block.shardBatches, block.missingDigests = batches, nil
+	if block.lacksBodies() && !f.isCommitted(block) {
+		f.log.ResolveSection(block.header, block.unresolved, func(batches []*ledger.Batch) {
+			block.shardBatches, block.unresolved = batches, ledger.PartialSection{}
 			f.advance()
 		})
 	}
@@ -212,7 +212,7 @@ func (f *follower) isCommitted(block *followedBlock) bool {
 
 // deliverNext delivers the first attested block if it has its bodies, and reports whether it did.
 func (f *follower) deliverNext() bool {
-	if len(f.attested) == 0 || len(f.attested[0].missingDigests) > 0 && !f.isCommitted(f.attested[0]) {
+	if len(f.attested) == 0 || f.attested[0].lacksBodies() && !f.isCommitted(f.attested[0]) {
 		return false
 	}
 	block, receiver := f.attested[0], f.receiver

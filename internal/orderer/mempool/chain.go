@@ -3,14 +3,22 @@ package mempool
 import (
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer/lanes"
 	"pinegate.example/cordon/internal/wire"
 )
 
-// ListDigests returns what a mempool must remember of a committed block.
+// ListDigests returns what a mempool must remember of a committed block. The digests of block.Batches come first, in their order.
 func ListDigests(block *consensus.Block) *wire.BlockDigests {
 	digests := &wire.BlockDigests{Height: block.Header.Height, Digests: ledger.JoinDigests(block.Batches)}
-	for _, section := range block.RemoteDigests {
-		digests.Digests = append(digests.Digests, section...)
+	for shard, section := range block.RemoteDigests {
+		held := ledger.SelectSection(block.Batches, shard)
+		for digest := range ledger.SplitDigests(section) {
+			if len(held) > 0 && held[0].Digest == digest {
+				held = held[1:]
+			} else {
+				digests.Digests = append(digests.Digests, digest[:]...)
+			}
+		}
 	}
 	for _, batch := range block.Batches {
 		if batch.IsRecovery {
@@ -54,6 +62,8 @@ type chain struct {
 	// epochStart is the height of the last block that ended an epoch.
 	epochStart             uint64
 	committed, uncommitted *orderedSet
+	// isReportValid is nil unless tip has lanes.
+	isReportValid lanes.ReportFilter
 }
 
 // noBlocks is an empty set that is never modified.
@@ -69,6 +79,9 @@ func (m *member) buildChain(tip *ledger.Header, uncommitted []*consensus.Block) 
 	}
 	for _, block := range uncommitted {
 		c.uncommitted.addBlock(ListDigests(block))
+	}
+	if tip.HasLanes() {
+		c.isReportValid = m.newReportFilter(uncommitted)
 	}
 	return c
 }

@@ -57,7 +57,7 @@ type linkProgress struct {
 type copyQueue struct {
 	env        node.Env
 	faultBound int
-	seat       ledger.ClusterID
+	cluster    ledger.ClusterID
 	// waiting is in the order of startOffset, which gives each collection an equal share of the bytes.
 	waiting []*transfer
 	// sentOffset is the highest startOffset of a sent transfer.
@@ -70,10 +70,10 @@ type copyQueue struct {
 	congestedAt []time.Time
 }
 
-func (m *member) getCopyQueue(seat ledger.ClusterID) *copyQueue {
-	return getOrCreate(&m.uplinks.copyQueues, seat, func() *copyQueue {
+func (m *member) getCopyQueue(cluster ledger.ClusterID) *copyQueue {
+	return getOrCreate(&m.uplinks.copyQueues, cluster, func() *copyQueue {
 		q := &copyQueue{
-			env: m.env, faultBound: m.Directory.OrdererFaults, congestedAt: make([]time.Time, m.Directory.OrdererCount()), seat: seat,
+			env: m.env, faultBound: m.Directory.OrdererFaults, congestedAt: make([]time.Time, m.Directory.OrdererCount()), cluster: cluster,
 			endOffsetByCollection: map[ledger.CollectionID]int{}, progressByRelay: map[ledger.NodeID]linkProgress{},
 		}
 		q.timer = m.env.NewTimer(q.pollCopies)
@@ -134,8 +134,9 @@ func (q *copyQueue) pollCopies() {
 func (q *copyQueue) sendCopy(t *transfer) {
 	t.copyCount++
 	stage, o := t.stage, t.stage.outbox
-	relay := o.selectRelay(q.seat, func(relay ledger.NodeID) bool { return q.findBackloggedRelays()&(1<<relay.Index()) != 0 })
+	relay := o.selectUploadRelay(stage.batch, q.cluster, func(relay ledger.NodeID) bool { return q.findBackloggedRelays()&(1<<relay.Index()) != 0 })
 	message := &wire.Batches{Batches: [][]byte{stage.batch.Encoded}, Fanout: wire.Fanout_FANOUT_TO_RELAY, EarlyCopy: stage.isEarly}
+	message.InLane = stage.batch.isInLane
 	o.sendBatches(message, relay)
 	awaitedBytes := o.uplinks.countAwaitedBytes() + stage.batch.ByteCount*stage.unfinishedCount
 	q.sent = append(q.sent, &relayCopy{

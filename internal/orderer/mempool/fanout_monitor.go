@@ -26,7 +26,9 @@ func (m *Mempool) NoteBatchRequest(voter ledger.NodeID, digests []byte) {
 			e.requesters = map[ledger.ClusterID]uint32{}
 		}
 		e.requesters[voter.Cluster()] |= 1 << voter.Index()
-		if bits.OnesCount32(e.requesters[voter.Cluster()]) > m.Directory.OrdererFaults {
+		if e.isInLane {
+			m.pool.noteLaneRequest(e)
+		} else if bits.OnesCount32(e.requesters[voter.Cluster()]) > m.Directory.OrdererFaults {
 			m.pool.distrustedAt[e.account] = m.env.Now()
 		}
 	}
@@ -34,6 +36,9 @@ func (m *Mempool) NoteBatchRequest(voter ledger.NodeID, digests []byte) {
 
 // isAtEveryVoter reports whether the leader may assume that the other voters get e's body without it.
 func (p *pool) isAtEveryVoter(e *entry) bool {
+	if e.isInLane {
+		return !p.isLaneDistrusted(e)
+	}
 	return e.isFannedOut && p.isLarge(e.BatchSummary) &&
 		timing.GetRemaining(fanoutDistrustPeriod, p.distrustedAt[e.account], p.env.Now()) == 0
 }

@@ -94,6 +94,8 @@ func (v *testVoter) GetBatchInterval() time.Duration               { return 0 }
 func (v *testVoter) HandleBody(*ledger.Batch)                      {}
 func (v *testVoter) SaveUnordered(*ledger.Batch, func())           {}
 func (v *testVoter) DeleteUnordered(ledger.Hash)                   {}
+func (v *testVoter) SyncBlocks(then func(uint64))                  { then(v.tip.Height) }
+func (v *testVoter) HandleLaneStatus()                             {}
 func (v *testVoter) GetLeaderTimeout() time.Duration               { return time.Second }
 func (v *testVoter) IsCaughtUp() bool                              { return true }
 func (v *testVoter) IsVoting() bool                                { return true }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/fetch/bodies"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/timing"
@@ -30,11 +31,12 @@ type offeredBodies struct {
 	countedSince time.Time
 }
 
-// fetchOfferedBodies fetches the batches with missingDigests, and then takes them as if offerer had sent them.
-func (m *Mempool) fetchOfferedBodies(offerer ledger.NodeID, missingDigests []byte, isOverdue bool) {
+// fetchOfferedBodies fetches the batches with missingDigests, and then takes them as if they had been in received.
+func (m *Mempool) fetchOfferedBodies(received offer, missingDigests []byte) {
 	if len(missingDigests) == 0 {
 		return
 	}
+	offerer, isOverdue := received.sender, received.isOverdue
 	offered := getOrCreate(&m.offeredByPeer, offerer, func() *offeredBodies { return &offeredBodies{isOverdue: map[ledger.Hash]bool{}} })
 	if now := m.env.Now(); timing.GetRemaining(failurePeriod, offered.countedSince, now) == 0 {
 		offered.failedCount, offered.countedSince = 0, now
@@ -53,16 +55,24 @@ func (m *Mempool) fetchOfferedBodies(offerer ledger.NodeID, missingDigests []byt
 		request.Sources = append(m.Fetcher.ListSharingPeers(), offerer)
 		digestsPerDemand = (len(added) + maxDemandsPerOffer - 1) / maxDemandsPerOffer
 	}
+	// A voter may hold a batch only through its lane. An orderer of that lane has the body.
+	holder := offerer
+	if received.isInLane && offerer.Cluster().Shard != received.laneShard {
+		if holder = (ledger.ClusterID{Company: offerer.Cluster().Company, Shard: received.laneShard}).Orderer(offerer.Index()); holder == m.Self {
+			holder = offerer
+		}
+		request.Sources = consensus.ListBodySources(m.Directory.Parameters, m.Self, received.laneShard, []ledger.NodeID{offerer})
+	}
 	// Neither a silent offerer nor a silent peer with a claim may have the leader blamed for a batch.
 	if m.log.GetLeader() == m.Self {
-		request.PreferredSource = offerer
+		request.PreferredSource = holder
 	}
 	for request.Digests = range slices.Chunk(added, max(digestsPerDemand, 1)) {
-		m.openOfferDemand(offerer, offered, request)
+		m.openOfferDemand(offerer, offered, request, received.isInLane)
 	}
 }
 
-func (m *Mempool) openOfferDemand(offerer ledger.NodeID, offered *offeredBodies, request bodies.Request) {
+func (m *Mempool) openOfferDemand(offerer ledger.NodeID, offered *offeredBodies, request bodies.Request, isInLane bool) {
 	var demand *bodies.Demand
 	heldBytes := 0
 	closeDemand := func() {
@@ -77,7 +87,10 @@ func (m *Mempool) openOfferDemand(offerer ledger.NodeID, offered *offeredBodies,
 		offered.failedCount++
 	}
 	request.HandleArrival = func(arrived []*ledger.Batch) {
-		received := offer{sender: offerer, batches: arrived}
+		received := offer{sender: offerer, batches: arrived, isInLane: isInLane}
+		if isInLane {
+			m.NoteFetchedBatches(arrived)
+		}
 		for _, batch := range arrived {
 			received.isOverdue = received.isOverdue || offered.isOverdue[batch.Digest]
 			heldBytes, offered.heldBytes = heldBytes+batch.ByteCount, offered.heldBytes+batch.ByteCount

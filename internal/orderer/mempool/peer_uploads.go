@@ -70,6 +70,8 @@ func (p *peerUploads) shouldYield(sent *sentBatch) bool {
 // mayHaveBacklog reports whether the links to the company of seat were congested within backlogPeriod.
 func (p *peerUploads) mayHaveBacklog(seat ledger.ClusterID) bool {
 	const backlogPeriod = 90 * time.Second
-	queue := p.uplinks.copyQueues[p.log.GetCommittee().GetCluster(seat.Company)]
-	return queue != nil && queue.wasCongested(backlogPeriod)
+	return slices.ContainsFunc([]ledger.ClusterID{seat, p.getLaneCluster(seat.Company)}, func(cluster ledger.ClusterID) bool {
+		queue := p.uplinks.copyQueues[cluster]
+		return queue != nil && queue.wasCongested(backlogPeriod)
+	})
 }

@@ -57,7 +57,7 @@ func TestVotedBatchOfLaterEpochSurvivesSeatChanges(t *testing.T) {
 		t.Error("the batch of the ended epoch was not deleted")
 	}
 	isResolved := false
-	signer.ResolveSection(block.Header, future.Digest[:], func([]*ledger.Batch) { isResolved = true })
+	signer.ResolveSection(block.Header, ledger.PartialSection{Digests: []ledger.Hash{future.Digest}, Batches: []*ledger.Batch{nil}}, func([]*ledger.Batch) { isResolved = true })
 	if isDeleted := log.isDeleted[future.Digest]; isDeleted || !isResolved {
 		t.Errorf("certified batch: deleted=%t resolved=%t, expected deleted=false resolved=true", isDeleted, isResolved)
 	}

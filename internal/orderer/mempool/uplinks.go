@@ -5,7 +5,9 @@ import "pinegate.example/cordon/internal/ledger"
 // Uplinks is the state of an orderer's links to other members. All of its collections use these links,
 // so a limit per collection would bound nothing. The zero value is ready for use.
 type Uplinks struct {
-	copyQueues map[ledger.ClusterID]*copyQueue
+	// BusyBytesPerSecond, unless zero, replaces lanes.DefaultBusyBytesPerSecond.
+	BusyBytesPerSecond int
+	copyQueues         map[ledger.ClusterID]*copyQueue
 }
 
 func getOrCreate[Key comparable, Value any](values *map[Key]*Value, key Key, createValue func() *Value) *Value {

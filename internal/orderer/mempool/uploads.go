@@ -6,6 +6,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/timing"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // Copies of up to maxUnawaitedBytes in all are not awaited on idle links.
@@ -32,25 +33,28 @@ type uploadStage struct {
 	onUploaded func()
 }
 
-// uploadBatch sends a large shared batch to a relay of each other member, and offers it once the copies have left. No voter
+// uploadBatch sends a shared batch that is large or travels in its lane to a relay of each other member, and offers it once the copies have left. No voter
 // of this company has it earlier, so none proposes, forwards or offers a body that is still in transit. The
 // leader's member gets its copy last, since the voters that lack a proposed body would all ask the leader for it.
 func (o *outbox) uploadBatch(sent *sentBatch) {
-	// A joining member may not run the collection yet, and fetches the batch if it does.
-	relays := slices.DeleteFunc(o.selectRelays(func(ledger.NodeID) bool { return false }), func(relay ledger.NodeID) bool {
-		return o.log.GetCommittee().Genesis.IsJoining(relay.Cluster().Company)
-	})
+	var relays []ledger.NodeID
+	for _, company := range o.log.GetCommittee().Members {
+		// A joining member may not run the collection yet, and fetches the batch if it does.
+		if company != o.Self.Cluster().Company && !o.log.GetCommittee().Genesis.IsJoining(company) {
+			relays = append(relays, o.selectUploadRelay(sent, o.selectDestination(sent, company), func(ledger.NodeID) bool { return false }))
+		}
+	}
 	if sent.ByteCount*len(relays) <= maxUnawaitedBytes && !slices.ContainsFunc(relays, o.isLinkBusy) {
-		o.sendToRelays([]*ledger.Batch{sent.Batch}, relays)
+		o.sendBatches(&wire.Batches{Batches: [][]byte{sent.Encoded}, Fanout: wire.Fanout_FANOUT_TO_RELAY, InLane: sent.isInLane}, relays...)
 		o.offerFirst(sent)
 		return
 	}
-	var firstSeats, lastSeats []ledger.ClusterID
+	var firstClusters, lastClusters []ledger.ClusterID
 	for _, relay := range relays {
-		if seat := relay.Cluster(); seat == o.log.GetLeader().Cluster() {
-			lastSeats = append(lastSeats, seat)
+		if cluster := relay.Cluster(); cluster.Company == o.log.GetLeader().Cluster().Company {
+			lastClusters = append(lastClusters, cluster)
 		} else {
-			firstSeats = append(firstSeats, seat)
+			firstClusters = append(firstClusters, cluster)
 		}
 	}
 	if sent.isWaiting = true; o.isEligible(sent.Batch) {
@@ -66,9 +70,25 @@ func (o *outbox) uploadBatch(sent *sentBatch) {
 	first.onUploaded = func() {
 		// No voter times the leader before the offer, so a quorum does not wait for the leader's member either.
 		last.optionalCount, last.timeout = optionalCount-first.failedCount, max(first.timeout, congestionThreshold)
-		last.queueCopies(lastSeats)
+		last.queueCopies(lastClusters)
 	}
-	first.queueCopies(firstSeats)
+	first.queueCopies(firstClusters)
+}
+
+// selectDestination returns the cluster of company that gets the copy of sent. The seat replaces a lane's cluster that cannot report.
+func (o *outbox) selectDestination(sent *sentBatch, company ledger.CompanyID) ledger.ClusterID {
+	if lane := o.getLaneCluster(company); sent.isInLane && o.isClusterConnected(lane) {
+		return lane
+	}
+	return o.log.GetCommittee().GetCluster(company)
+}
+
+// selectUploadRelay does not prefer the leader in a lane, whose whole traffic it would then relay.
+func (o *outbox) selectUploadRelay(sent *sentBatch, cluster ledger.ClusterID, isBacklogged func(ledger.NodeID) bool) ledger.NodeID {
+	if sent.isInLane {
+		return o.selectSpreadRelay(cluster, isBacklogged)
+	}
+	return o.selectRelay(cluster, isBacklogged)
 }
 
 func (o *outbox) isLinkBusy(relay ledger.NodeID) bool {
@@ -76,14 +96,14 @@ func (o *outbox) isLinkBusy(relay ledger.NodeID) bool {
 	return isPending
 }
 
-func (s *uploadStage) queueCopies(seats []ledger.ClusterID) {
-	if len(seats) == 0 {
+func (s *uploadStage) queueCopies(clusters []ledger.ClusterID) {
+	if len(clusters) == 0 {
 		s.onUploaded()
 		return
 	}
-	s.startedAt, s.unfinishedCount = s.outbox.env.Now(), len(seats)
-	for _, seat := range seats {
-		s.outbox.getCopyQueue(seat).addCopy(s)
+	s.startedAt, s.unfinishedCount = s.outbox.env.Now(), len(clusters)
+	for _, cluster := range clusters {
+		s.outbox.getCopyQueue(cluster).addCopy(s)
 	}
 }
 

@@ -111,7 +111,7 @@ func (p *pool) offerWaitingReads() {
 		}
 	}
 	if len(due) > 0 {
-		bodies, certificates := splitEntries(due)
+		bodies, certificates := splitEntries(p.forwardLaneEntries(due, true, p.listOtherVoters()...))
 		p.sendDigests(bodies, true, p.listOtherVoters()...)
 		p.forwardCertificates(certificates, true, p.listOtherVoters()...)
 	}

@@ -89,10 +89,26 @@ func (v verifier) addContent(block *Block, committee *consensus.Committee, encod
 	if block.Certificate, err = v.verifyCertificate(committee, header, encoded.Certificate); err != nil {
 		return err
 	}
+	if header.HasLanes() && len(encoded.RemoteDigests) > 0 {
+		return addPartialContent(block, shard, encoded.RemoteDigests)
+	}
 	if block.RemoteDigests, err = header.ParseRemoteDigests(shard, encoded.RemoteDigests); err != nil {
 		return err
 	}
 	return header.CheckBatches(shard, block.Batches)
+}
+
+// addPartialContent takes a voter's block that omits bodies. Only the company's lanes can confirm that they hold those.
+func addPartialContent(block *Block, shard int, digests [][]byte) error {
+	content, err := block.Header.ParsePartialBlock(digests, block.Batches)
+	if err != nil {
+		return err
+	}
+	if !content.HasVoterSections(shard) {
+		return fmt.Errorf("block %d lacks a body of section %d or of the cross section", block.Header.Height, shard)
+	}
+	block.Batches, block.RemoteDigests = content.Split()
+	return nil
 }
 
 // filterSection does not require that batches are sorted.

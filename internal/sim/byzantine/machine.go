@@ -32,6 +32,8 @@ type Options struct {
 	IsIdle func() bool
 	// GetCommittee, if set, returns the current committee. Otherwise variants inject to that of the first epoch.
 	GetCommittee func(*ledger.Collection) *consensus.Committee
+	// NewHonest, if set, builds the wrapped machine instead of daemon.NewMachine.
+	NewHonest daemon.MachineFactory
 }
 
 // NewFactory returns the factory of a faulty node.
@@ -58,7 +60,11 @@ func NewFactory(options Options) daemon.MachineFactory {
 		if err != nil {
 			return nil, fmt.Errorf("signing key: %w", err)
 		}
-		n.Honest, err = daemon.NewMachine(&hookedEnv{env, n}, config, directory, store)
+		newHonest := daemon.NewMachine
+		if options.NewHonest != nil {
+			newHonest = options.NewHonest
+		}
+		n.Honest, err = newHonest(&hookedEnv{env, n}, config, directory, store)
 		return &machine{Machine: n.Honest, node: n}, err
 	}
 }

@@ -24,6 +24,8 @@ var encodedTypes = map[protoreflect.FullName]proto.Message{
 	"cordon.v1.Proposal.batches":           &wire.Batch{},
 	"cordon.v1.Proposal.availability":      &wire.Availability{},
 	"cordon.v1.Availability.summaries":     &wire.BatchSummary{},
+	"cordon.v1.LaneReport.summaries":       &wire.BatchSummary{},
+	"cordon.v1.LaneReport.early_summaries": &wire.BatchSummary{},
 	"cordon.v1.Block.header":               &wire.Header{},
 	"cordon.v1.Block.batches":              &wire.Batch{},
 	"cordon.v1.Delivery.header":            &wire.Header{},

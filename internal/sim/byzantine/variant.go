@@ -21,7 +21,7 @@ var Honest = Variant{"honest", func(*Node) {}}
 // ListVariants returns every variant for nodes of role.
 func ListVariants(role ledger.Role) []Variant {
 	return slices.Concat(map[ledger.Role][]Variant{
-		ledger.RoleOrderer:  slices.Concat(leaderVariants, ordererVariants, availabilityVariants, inwardVariants),
+		ledger.RoleOrderer:  slices.Concat(leaderVariants, ordererVariants, availabilityVariants, laneVariants, inwardVariants),
 		ledger.RoleFilter:   slices.Concat(filterVariants, inwardVariants, outwardVariants),
 		ledger.RoleExecutor: slices.Concat(executorVariants, outwardVariants, partialValueVariants),
 	}[role], linkVariants)

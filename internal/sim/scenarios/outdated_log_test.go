@@ -162,7 +162,7 @@ func buildHeightRequests(collection *ledger.Collection, height, otherHeight uint
 		&wire.Message{Body: &wire.Message_HistoryRequest{HistoryRequest: &wire.HistoryRequest{LastHeight: height}}},
 		&wire.Message{Body: &wire.Message_DeliveryRequest{DeliveryRequest: &wire.DeliveryRequest{FirstHeight: height, LastHeight: otherHeight}}},
 		&wire.Message{Body: &wire.Message_BatchFetch{BatchFetch: &wire.BatchFetch{Blocks: []*wire.BlockDigests{
-			{Height: height, Digests: digests}, {Height: otherHeight, Digests: digests, BatchIndexes: []uint32{0, 7}},
+			{Height: height, Digests: digests}, {Height: otherHeight, Digests: digests},
 		}}}},
 		&wire.Message{Body: &wire.Message_Renewal{Renewal: &wire.Renewal{Heights: []uint64{height, otherHeight}}}},
 		&wire.Message{Body: &wire.Message_Renewal{Renewal: &wire.Renewal{LastHeight: height}}},

@@ -1,0 +1,115 @@
+package lanes
+
+import (
+	"math/bits"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/timing"
+)
+
+const (
+	// A collection becomes busy once the leader's copies of its single-shard batches would exceed a rate, by default
+	// DefaultBusyBytesPerSecond, during a loadPeriod of block time. It stays busy until they fall below half of that.
+	DefaultBusyBytesPerSecond = 16 << 20
+	loadPeriod                = 250 * time.Millisecond
+	// A transaction counts with at most maxCountedTransactionBytes. Larger ones travel in the lane in any case.
+	maxCountedTransactionBytes = 1 << 10
+
+	// Notices of missed batches add up for noticeLifetime. The notices within rotationPeriod of a rotation concern the previous relay.
+	noticeLifetime = 2 * time.Second
+	rotationPeriod = 500 * time.Millisecond
+	// MissNoticePeriod is the least time between a voter's notices to one origin.
+	MissNoticePeriod = rotationPeriod / 2
+
+	// distrustPeriod is how long a leader itself sends the batches of an origin after one of them has delayed a block.
+	distrustPeriod = 30 * time.Second
+)
+
+// relayState is an origin's choice of a relay in one member.
+type relayState struct {
+	offset    int
+	rotatedAt time.Time
+	// notifiers has a bit for the index of each voter that has sent a notice since countedSince.
+	notifiers    uint32
+	countedSince time.Time
+}
+
+// Router chooses the routes of one orderer, as an origin and as a leader, in one collection. The zero value is that of an idle collection.
+type Router struct {
+	isBusy bool
+	// trafficBytes covers the delivered blocks whose timestamps follow countedSince.
+	trafficBytes uint64
+	countedSince time.Time
+	relays       map[ledger.CompanyID]relayState
+	delayedAt    map[ledger.NodeID]time.Time
+}
+
+// NoteDelivered takes each delivered block. It uses only the header, so all origins change their route at about the same block.
+func (r *Router) NoteDelivered(header *ledger.Header, voterCount, busyBytesPerSecond int) {
+	for _, section := range header.Sections[:len(header.Sections)-1] {
+		r.trafficBytes += min(uint64(section.ByteCount), uint64(section.TransactionCount)*maxCountedTransactionBytes) * uint64(voterCount-1)
+	}
+	blockTime := time.Unix(0, header.TimestampNs)
+	if timing.GetRemaining(loadPeriod, r.countedSince, blockTime) > 0 {
+		return
+	}
+	threshold := float64(busyBytesPerSecond)
+	if r.isBusy {
+		threshold /= 2
+	}
+	r.isBusy = float64(r.trafficBytes) > threshold*max(blockTime.Sub(r.countedSince), loadPeriod).Seconds()
+	r.trafficBytes, r.countedSince = 0, blockTime
+}
+
+// IsBusy reports whether small batches travel in the lane too. The route through the leader is shorter, but does not scale.
+func (r *Router) IsBusy() bool { return r.isBusy }
+
+// NoteMissedBatch takes a voter's notice that it had to fetch a batch of this origin. The notices of f+1 voters replace the relay in their member.
+func (r *Router) NoteMissedBatch(voter ledger.NodeID, faultBound int, now time.Time) {
+	company := voter.Cluster().Company
+	state := r.relays[company]
+	if timing.GetRemaining(rotationPeriod, state.rotatedAt, now) > 0 {
+		return
+	}
+	if timing.GetRemaining(noticeLifetime, state.countedSince, now) == 0 {
+		state.notifiers, state.countedSince = 0, now
+	}
+	if state.notifiers |= 1 << voter.Index(); bits.OnesCount32(state.notifiers) > faultBound {
+		state = relayState{offset: state.offset + 1, rotatedAt: now}
+	}
+	if r.relays == nil {
+		r.relays = map[ledger.CompanyID]relayState{}
+	}
+	r.relays[company] = state
+}
+
+// GetRelayOffset returns how many orderers after the one with the origin's index the preferred relay in company is.
+func (r *Router) GetRelayOffset(company ledger.CompanyID) int { return r.relays[company].offset }
+
+// NoteDelayedBlock takes, at the leader, the origin of a proposed batch that no quorum held in time.
+func (r *Router) NoteDelayedBlock(origin ledger.NodeID, now time.Time) {
+	if r.delayedAt == nil {
+		r.delayedAt = map[ledger.NodeID]time.Time{}
+	}
+	r.delayedAt[origin] = now
+}
+
+// IsDistrusted reports whether the leader must send the batches of origin itself, so that an origin which reaches too few members
+// does not delay every block. If over f origins of a cluster have done so, their lane is slow, and the leader would be slower still.
+func (r *Router) IsDistrusted(origin ledger.NodeID, parameters ledger.Parameters, now time.Time) bool {
+	hasDelayed := func(id ledger.NodeID) bool {
+		delayedAt, found := r.delayedAt[id]
+		return found && timing.GetRemaining(distrustPeriod, delayedAt, now) > 0
+	}
+	if !hasDelayed(origin) {
+		return false
+	}
+	originCount := 0
+	for index := range parameters.OrdererCount() {
+		if hasDelayed(origin.Cluster().Orderer(index)) {
+			originCount++
+		}
+	}
+	return originCount <= parameters.OrdererFaults
+}

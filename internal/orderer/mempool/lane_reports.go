@@ -1,0 +1,184 @@
+package mempool
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/orderer/lanes"
+	"pinegate.example/cordon/internal/timing"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// handleLaneMessage ignores a message that this orderer cannot use yet, since the sender may be in a later epoch or format.
+func (m *Mempool) handleLaneMessage(from ledger.NodeID, message *wire.LaneMessage) error {
+	own, sender := m.Self.Cluster(), from.Cluster()
+	if message.GetMissedBatch() {
+		if _, isVoter := m.log.GetCommittee().FindSeat(from); isVoter {
+			m.router.NoteMissedBatch(from, m.Directory.OrdererFaults, m.env.Now())
+		}
+		return nil
+	}
+	if !m.isShared() || sender.Company != own.Company || sender == own {
+		return errors.New("lane message is for a private collection, or not from another cluster of this company")
+	}
+	switch body := message.GetBody().(type) {
+	case *wire.LaneMessage_Report:
+		return m.addReport(from, body.Report)
+	case *wire.LaneMessage_StatusRequest:
+		m.laneStore.answerStatusRequest(from)
+	case *wire.LaneMessage_Status:
+		m.statuses.SetStatus(from, lanes.Status{StoredHeight: body.Status.GetStoredHeight(), IsReporting: body.Status.GetIsReporting()})
+		if m.log.HandleLaneStatus(); m.pool != nil {
+			m.pool.replica.Advance()
+		}
+	}
+	return nil
+}
+
+func (m *Mempool) addReport(reporter ledger.NodeID, report *wire.LaneReport) error {
+	summaries := slices.Concat(report.GetSummaries(), report.GetEarlySummaries())
+	if len(summaries) > ledger.MaxBatchesPerBlock {
+		return fmt.Errorf("lane report has %d summaries, which exceeds %d", len(summaries), ledger.MaxBatchesPerBlock)
+	}
+	if m.pool == nil || !m.log.GetCommitted().HasLanes() {
+		return nil
+	}
+	scan, isAnyComplete := m.pool.newScan(m.getCommittedChain()), false
+	for index, encoded := range summaries {
+		summary, err := m.Directory.ParseBatchSummary(m.Collection, encoded)
+		if err != nil {
+			return err
+		}
+		if summary.Section != reporter.Cluster().Shard {
+			return fmt.Errorf("lane report has a batch of shard %d", summary.Section)
+		}
+		if !scan.isWorthKeeping(summary) {
+			continue
+		}
+		wasReported := m.isReported(summary.Digest, scan.chain)
+		m.reports.AddReport(lanes.Report{Reporter: reporter, Summary: summary, Height: report.Height, IsEarlyCopy: index >= len(report.Summaries)})
+		if !wasReported && m.isReported(summary.Digest, scan.chain) {
+			if isAnyComplete = true; summary.BaseHeight <= scan.tip.Height+maxEntryLeadBlocks {
+				m.pool.findOrAddReported(summary.Digest, scan)
+			}
+		}
+	}
+	if isAnyComplete {
+		m.pool.advance()
+	}
+	return nil
+}
+
+// isReported reports whether a child of ancestors.tip may hold the batch with digest on the reports of this company's lane.
+func (m *member) isReported(digest ledger.Hash, ancestors chain) bool {
+	return ancestors.isReportValid != nil && m.reports.FindComplete(digest, ancestors.isReportValid) != nil
+}
+
+// newReportFilter voids the reports from before their sender's last recovery batch, and from before the epoch.
+// The epoch covers a replaced orderer, whose recovery batch has a signature that this voter may not be able to verify.
+func (m *member) newReportFilter(uncommitted []*consensus.Block) lanes.ReportFilter {
+	var recovering []uint32
+	for _, block := range uncommitted {
+		recovering = append(recovering, m.listVoidedReporters(block)...)
+	}
+	epochStart := m.log.GetCommittee().Genesis.Height
+	return func(reporter ledger.NodeID, height uint64) bool {
+		return height >= max(epochStart, m.ordered.recoveryHeights[reporter]) && !slices.Contains(recovering, uint32(reporter))
+	}
+}
+
+// listVoidedReporters returns this company's orderers that have signed a recovery batch in block. Other members cannot verify
+// a follower's signature, so a block may have a forged one, which must not void the reports of an honest orderer.
+func (m *member) listVoidedReporters(block *consensus.Block) (reporters []uint32) {
+	company := m.Self.Cluster().Company
+	for _, batch := range ledger.SelectSection(block.Batches, m.Directory.ShardCount) {
+		if !batch.IsRecovery || batch.Origin.Cluster().Company != company {
+			continue
+		}
+		isSigned, isChecked := m.isSigned[batch.Digest]
+		if !isChecked {
+			isSigned = m.Directory.VerifyRecoveryBatch(m.Collection.ID, block.Header.GetGeneration(company), batch) == nil
+			m.isSigned[batch.Digest] = isSigned
+		}
+		if isSigned {
+			reporters = append(reporters, uint32(batch.Origin))
+		}
+	}
+	return reporters
+}
+
+// removeFinishedReports takes each committed block, once the ordered set has it.
+func (m *member) removeFinishedReports(header *ledger.Header, digests *wire.BlockDigests) {
+	clear(m.isSigned)
+	for digest := range ledger.SplitDigests(digests.Digests) {
+		m.reports.RemoveBatch(digest)
+	}
+	if header.Height%collectorSweepBlocks == 0 || header.EndsEpoch() {
+		m.reports.RemoveFinished(m.buildChain(header, nil).isFinished)
+	}
+}
+
+// HandleLinkDown ends the reports and the status of peer, which may return with another disk.
+func (m *Mempool) HandleLinkDown(peer ledger.NodeID) {
+	if !m.isShared() || peer.Cluster().Company != m.Self.Cluster().Company {
+		return
+	}
+	m.reports.RemoveReporter(peer)
+	m.statuses.RemoveStatus(peer)
+	if m.pool != nil {
+		ancestors := m.getCommittedChain()
+		m.pool.removeIf(func(e *entry) bool { return e.isReportedOnly() && !m.isReported(e.Digest, ancestors) })
+	}
+}
+
+// laneView implements consensus.LaneView.
+type laneView struct {
+	*member
+	isValid lanes.ReportFilter
+}
+
+// NewLaneView implements consensus.Lanes.
+func (m *Mempool) NewLaneView(uncommitted []*consensus.Block) consensus.LaneView {
+	return laneView{m.member, m.newReportFilter(uncommitted)}
+}
+
+func (v laneView) FindReported(digest ledger.Hash) *ledger.BatchSummary {
+	if tally := v.reports.FindComplete(digest, v.isValid); tally != nil {
+		return tally.Summary
+	}
+	return nil
+}
+
+func (v laneView) IsStored(shard int, digest ledger.Hash, height uint64) bool {
+	return v.reports.IsStored(shard, digest, v.statuses.ListStorers(shard, height), v.isValid)
+}
+
+// IsStoredInLane reports whether 2f+1 orderers of this company's cluster of shard have stated that they store the blocks through height.
+func (m *Mempool) IsStoredInLane(shard int, height uint64) bool {
+	return bits.OnesCount32(m.statuses.ListStorers(shard, height)) >= m.getQuorumSize()
+}
+
+// RequestLaneStatus implements consensus.Lanes.
+func (m *Mempool) RequestLaneStatus(shard int) {
+	m.sendLaneMessage(&wire.LaneMessage{Body: &wire.LaneMessage_StatusRequest{StatusRequest: true}}, m.statuses.StartRequest(shard, m.env.Now())...)
+}
+
+// CanLaneReport implements consensus.Lanes.
+func (m *Mempool) CanLaneReport(shard int, height uint64) bool {
+	return m.statuses.CanReport(shard, height, m.env.IsLinkDown, m.env.Now())
+}
+
+// NoteFetchedBatches implements consensus.Lanes. It tells the origins, whose relay in this company may be at fault.
+func (m *Mempool) NoteFetchedBatches(batches []*ledger.Batch) {
+	now := m.env.Now()
+	for _, batch := range batches {
+		if origin := batch.Origin; origin.Cluster().Company != m.Self.Cluster().Company && timing.GetRemaining(lanes.MissNoticePeriod, m.notifiedAt[origin], now) == 0 {
+			m.notifiedAt[origin] = now
+			m.sendLaneMessage(&wire.LaneMessage{Body: &wire.LaneMessage_MissedBatch{MissedBatch: true}}, origin)
+		}
+	}
+}
