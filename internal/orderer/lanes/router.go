@@ -22,8 +22,10 @@ const (
 	// MissNoticePeriod is the least time between a voter's notices to one origin.
 	MissNoticePeriod = rotationPeriod / 2
 
-	// distrustPeriod is how long a leader itself sends the batches of an origin after one of them has delayed a block.
-	distrustPeriod = 30 * time.Second
+	// After an origin's batch has delayed a block, the leader itself sends that origin's batches. An honest origin soon replaces
+	// a faulty relay, so this period starts short. It doubles with each further delay, and resets after 2*maxDistrustPeriod without one.
+	minDistrustPeriod = 2 * time.Second
+	maxDistrustPeriod = time.Minute
 )
 
 // relayState is an origin's choice of a relay in one member.
@@ -33,6 +35,16 @@ type relayState struct {
 	// notifiers has a bit for the index of each voter that has sent a notice since countedSince.
 	notifiers    uint32
 	countedSince time.Time
+}
+
+// delayState is what a leader knows about the blocks that one origin has delayed.
+type delayState struct {
+	delayedAt time.Time
+	period    time.Duration
+}
+
+func (s delayState) isActive(now time.Time) bool {
+	return timing.GetRemaining(s.period, s.delayedAt, now) > 0
 }
 
 // Router chooses the routes of one orderer, as an origin and as a leader, in one collection. The zero value is that of an idle collection.
@@ -89,25 +101,28 @@ func (r *Router) GetRelayOffset(company ledger.CompanyID) int { return r.relays[
 
 // NoteDelayedBlock takes, at the leader, the origin of a proposed batch that no quorum held in time.
 func (r *Router) NoteDelayedBlock(origin ledger.NodeID, now time.Time) {
-	if r.delayedAt == nil {
-		r.delayedAt = map[ledger.NodeID]time.Time{}
+	state := r.delays[origin]
+	if state.isActive(now) {
+		return
 	}
-	r.delayedAt[origin] = now
+	if timing.GetRemaining(2*maxDistrustPeriod, state.delayedAt, now) == 0 {
+		state.period = 0
+	}
+	if r.delays == nil {
+		r.delays = map[ledger.NodeID]delayState{}
+	}
+	r.delays[origin] = delayState{now, min(max(2*state.period, minDistrustPeriod), maxDistrustPeriod)}
 }
 
 // IsDistrusted reports whether the leader must send the batches of origin itself, so that an origin which reaches too few members
 // does not delay every block. If over f origins of a cluster have done so, their lane is slow, and the leader would be slower still.
 func (r *Router) IsDistrusted(origin ledger.NodeID, parameters ledger.Parameters, now time.Time) bool {
-	hasDelayed := func(id ledger.NodeID) bool {
-		delayedAt, found := r.delayedAt[id]
-		return found && timing.GetRemaining(distrustPeriod, delayedAt, now) > 0
-	}
-	if !hasDelayed(origin) {
+	if !r.delays[origin].isActive(now) {
 		return false
 	}
 	originCount := 0
 	for index := range parameters.OrdererCount() {
-		if hasDelayed(origin.Cluster().Orderer(index)) {
+		if r.delays[origin.Cluster().Orderer(index)].isActive(now) {
 			originCount++
 		}
 	}

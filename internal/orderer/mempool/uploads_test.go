@@ -21,8 +21,12 @@ type uploadingVoter struct {
 func newUploadingVoter() *uploadingVoter {
 	v := &uploadingVoter{newTestVoter("all"), map[ledger.NodeID][][]byte{}}
 	v.ciphertextBytes = 256 << 10
-	for _, peer := range v.committee.Voters {
-		if peer != v.Self {
+	peers := slices.Clone(v.committee.Voters)
+	for index := range v.Collection.Committee {
+		peers = append(peers, v.Directory.ListOrderers(v.getLaneCluster(index))...)
+	}
+	for _, peer := range peers {
+		if v.network.FindHost(peer) == nil {
 			v.network.AddHost(peer, new(simnet.Script).Build)
 			v.network.FindHost(v.Self).GetEnv().Send(&wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}, peer)
 		}
@@ -34,11 +38,16 @@ func newUploadingVoter() *uploadingVoter {
 	return v
 }
 
+// getLaneCluster returns the cluster that gets the voter's uploads to the member with memberIndex.
+func (v *uploadingVoter) getLaneCluster(memberIndex int) ledger.ClusterID {
+	return ledger.ClusterID{Company: v.Collection.Committee[memberIndex].Company, Shard: v.Self.Cluster().Shard}
+}
+
 // limitRelays limits the link to each of the first relayCount orderers of every other member.
 func (v *uploadingVoter) limitRelays(relayCount, bytesPerSecond int) {
-	for _, seat := range v.Collection.Committee[1:] {
+	for memberIndex := 1; memberIndex < len(v.Collection.Committee); memberIndex++ {
 		for index := range relayCount {
-			relay := v.network.FindHost(seat.Orderer(index))
+			relay := v.network.FindHost(v.getLaneCluster(memberIndex).Orderer(index))
 			v.network.LimitBandwidth([]*simnet.Host{v.network.FindHost(v.Self)}, []*simnet.Host{relay}, bytesPerSecond)
 		}
 	}
@@ -61,7 +70,7 @@ func TestRelayThatReadsSlowlyIsReplaced(t *testing.T) {
 	v.limitRelays(1, 10<<10)
 	v.submitBatches(1)
 	v.network.RunFor(12 * time.Second)
-	if copyCount := len(v.bodiesByReceiver[v.Collection.Committee[1].Orderer(1)]); copyCount != 1 || len(v.listUploaded()) != 1 {
+	if copyCount := len(v.bodiesByReceiver[v.getLaneCluster(1).Orderer(1)]); copyCount != 1 || len(v.listUploaded()) != 1 {
 		t.Errorf("the next relay got %d copies, and %d uploads finished, expected 1 and 1", copyCount, len(v.listUploaded()))
 	}
 }
@@ -150,7 +159,7 @@ func TestLastCopyPrecedesUploadsThatHaveNotStarted(t *testing.T) {
 	v.leader = v.Self
 	v.submitBatches(20)
 	v.network.RunFor(20 * time.Second)
-	first := v.bodiesByReceiver[v.Collection.Committee[2].Orderer(0)][0]
+	first := v.bodiesByReceiver[v.getLaneCluster(2).Orderer(0)][0]
 	if index := slices.IndexFunc(v.listUploaded(), func(body []byte) bool { return slices.Equal(body, first) }); index < 0 || index > 3 {
 		t.Errorf("the first batch has index %d among the finished uploads, expected 0 to 3", index)
 	}
