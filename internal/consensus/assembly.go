@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -201,13 +202,14 @@ func (r *Replica) parsePartialContent(header *ledger.Header, encoded *wire.Block
 }
 
 // addPartialBlock takes a certified block without content, for which the replica has no complete entry.
-func (r *Replica) addPartialBlock(supplier ledger.NodeID, block *Block, content ledger.PartialBlock) {
+// It reports whether the replica lacked the digests.
+func (r *Replica) addPartialBlock(supplier ledger.NodeID, block *Block, content ledger.PartialBlock) (isNew bool) {
 	e := r.findEntry(block.Header.Hash[:])
 	if e == nil {
 		e = &entry{Block: &Block{Header: block.Header}, supplier: supplier}
 		r.addEntry(e)
 	}
-	if e.assembly == nil {
+	if isNew = e.assembly == nil; isNew {
 		e.Batches, e.missingCount, e.assembly = nil, 1, r.newAssembly(block.Header, content, supplier)
 	} else {
 		for _, section := range content {
@@ -215,13 +217,14 @@ func (r *Replica) addPartialBlock(supplier ledger.NodeID, block *Block, content 
 		}
 	}
 	r.acceptCertificate(block.Certificate)
+	return isNew
 }
 
 // isAssemblingAncestor reports whether the next block on the way to target has all of its digests, so that fetching it would add nothing.
-// The certified blocks of one term form one chain.
+// The certified blocks of one term form one chain. Stolen keys can certify a block whose batches nobody has, so that ends after a timeout.
 func (r *Replica) isAssemblingAncestor(target *wire.Votes) bool {
 	return slices.ContainsFunc(r.entries, func(e *entry) bool {
 		return e.assembly != nil && e.Certificate != nil && e.Header.Term == target.Term && e.Header.Height <= target.Height &&
-			r.findLinkedHeader(e.Header.ParentHash) != nil
+			r.findLinkedHeader(e.Header.ParentHash) != nil && timing.GetRemaining(assemblyTimeout, e.assembly.startedAt, r.env.Now()) > 0
 	})
 }

@@ -21,6 +21,8 @@ const (
 	certifiedReportTimeout = 250 * time.Millisecond
 	// The reports for a block of the backlog have arrived already, so it waits only for the answers to a status request.
 	statusTimeout = 2 * fetchDelay
+	// After assemblyTimeout, a voter also fetches a certified block itself again.
+	assemblyTimeout = time.Second
 )
 
 // assemblyFetch is the part of an assembly that fetches its missing bodies.
@@ -29,6 +31,8 @@ type assemblyFetch struct {
 	supplier  ledger.NodeID
 	startedAt time.Time
 	demands   []*bodies.Demand
+	// handleFailure, if set, runs when no source has a requested body. Otherwise they are asked again.
+	handleFailure func()
 	// isRequested has the digests of the demands. Those of a proposal have fewer sources, so isCertified resets it.
 	isRequested map[ledger.Hash]bool
 	isCertified bool
@@ -145,6 +149,7 @@ func (r *Replica) requestSection(a *assembly, section int, missing []ledger.Hash
 			}
 			r.Advance()
 		},
+		HandleFailure: a.handleFailure,
 	}
 	demand := r.Bodies.OpenDemand(request)
 	a.demands = append(a.demands, demand)

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A collection becomes busy once the leader's copies of its single-shard batches would exceed a rate, by default
-	// DefaultBusyBytesPerSecond, during a loadPeriod of block time. It stays busy until they fall below half of that.
+	// DefaultBusyBytesPerSecond is the rate of the leader's copies of single-shard batches that makes a collection
+	// busy, if they would exceed it during a loadPeriod of block time. It stays busy until they fall below half of that.
 	DefaultBusyBytesPerSecond = 16 << 20
 	loadPeriod                = 250 * time.Millisecond
 	// A transaction counts with at most maxCountedTransactionBytes. Larger ones travel in the lane in any case.
@@ -54,7 +54,7 @@ type Router struct {
 	trafficBytes uint64
 	countedSince time.Time
 	relays       map[ledger.CompanyID]relayState
-	delayedAt    map[ledger.NodeID]time.Time
+	delays       map[ledger.NodeID]delayState
 }
 
 // NoteDelivered takes each delivered block. It uses only the header, so all origins change their route at about the same block.

@@ -10,7 +10,7 @@ import (
 const (
 	// RequestPeriod is the least time between two status requests to one cluster.
 	RequestPeriod = 40 * time.Millisecond
-	// An orderer counts as silent once a status request has been unanswered for SilenceTimeout.
+	// SilenceTimeout is the time without an answer to a status request after which an orderer counts as silent.
 	SilenceTimeout = time.Second
 )
 

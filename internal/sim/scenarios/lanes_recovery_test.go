@@ -161,7 +161,9 @@ func TestLanesWithChangesOfMembersAndRetention(t *testing.T) {
 		s.stopCompany(3)
 		s.Network.Heal()
 		s.removeAllBut(collection, 1, 2, 4)
-		s.runUntil("the updates", func() bool { return s.GetOperator(1).IsIdle() && s.GetOperator(2).IsIdle() && s.GetOperator(4).IsIdle() })
+		s.runUntil("the updates", func() bool {
+			return s.GetOperator(1).IsIdle() && s.GetOperator(2).IsIdle() && s.GetOperator(4).IsIdle()
+		})
 		stopLoad()
 		s.requireAnswers(4, collection)
 		s.retainLogs(1, 2, 4)

@@ -181,7 +181,9 @@ func TestLeaderCannotMisstateReportedBatch(t *testing.T) {
 		z := s.makeFaulty(s.getLeader(collection, 1))
 		origin := s.makeFaulty(s.getLaneCluster(collection, s.getLeader(collection, 1).Cluster().Company).Orderer(0))
 		s.startNodes()
-		z.OnReceive = func(_ ledger.NodeID, message *wire.Message) bool { return message.GetLane() == nil && !message.GetBatches().GetInLane() }
+		z.OnReceive = func(_ ledger.NodeID, message *wire.Message) bool {
+			return message.GetLane() == nil && !message.GetBatches().GetInLane()
+		}
 		batch := require.Value(s.Parameters.ParseBatch(collection, wire.Encode(origin.BuildJunkBatch(collection, 100))))
 		origin.InjectLaneBatch(collection, batch.Encoded, wire.Fanout_FANOUT_TO_RELAY)
 		s.runFor(50 * time.Millisecond)
