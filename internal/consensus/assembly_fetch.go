@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -112,7 +113,8 @@ func (r *Replica) fetchAssembly(a *assembly, isCertified bool, bodyTimeout, repo
 	r.addPendingBodies(a, isCertified)
 	hasElapsed := func(timeout time.Duration) bool { return timing.GetRemaining(timeout, a.startedAt, r.env.Now()) == 0 }
 	a.hasTimedOut = hasElapsed(reportTimeout)
-	view := r.Lanes.NewLaneView(r.listChain(a.header.ParentHash))
+	// Until the parent is linked, the view only estimates what to fetch.
+	view := r.Lanes.NewLaneView(r.ListUncommitted(cmp.Or(r.findLinkedHeader(a.header.ParentHash), r.committed)))
 	for section := range a.content {
 		missing := slices.DeleteFunc(r.listMissing(a, section, view, isCertified), func(digest ledger.Hash) bool { return a.isRequested[digest] })
 		if len(missing) == 0 {
@@ -135,14 +137,14 @@ func (r *Replica) fetchAssembly(a *assembly, isCertified bool, bodyTimeout, repo
 
 func (r *Replica) requestSection(a *assembly, section int, missing []ledger.Hash) {
 	height, finalizedHeight := a.header.Height, r.finalization.GetHeight()
-	isRecent := height+peers.MaxLiveBlocks >= finalizedHeight
+	e, isRecent := r.findEntry(a.header.Hash[:]), height+peers.MaxLiveBlocks >= finalizedHeight
 	request := bodies.Request{
 		Digests: missing, ByteCount: int(a.header.Sections[section].ByteCount) / len(a.content[section].Digests) * len(missing),
 		FindBatch: func(index int) *ledger.Batch { return r.application.FindUncheckedBatch(missing[index]) },
 		Height:    height, IsFinal: a.isCertified && height <= finalizedHeight, Sources: r.listSectionSources(a, section),
 		Priority: fetch.SelectPriority(r.committed.Height, finalizedHeight), IsShared: true,
 		// An origin offers a batch while it still sends it to the members that a quorum does not need.
-		MayBePushed: isRecent && r.committee.countSeats() > 3,
+		MayBePushed: e != nil && e.proposal != nil && r.committee.countSeats() > 3,
 		HandleArrival: func(arrived []*ledger.Batch) {
 			if a.addBatches(arrived); isRecent && section < r.Directory.ShardCount {
 				r.Lanes.NoteFetchedBatches(arrived)

@@ -334,3 +334,23 @@ func TestSilentLaneRelayIsReplaced(t *testing.T) {
 		s.requireTrue(*foreignCount == 0, "voters still fetch bodies, in %d messages", *foreignCount)
 	}, "a+b")
 }
+
+// The puts arrive four times as fast as the uplink carries them, at the orderers of both shards.
+func TestLaneBatchesCrossEachSlowLinkOnce(t *testing.T) {
+	const putCount = 32
+	t.Parallel()
+	topology := newBandwidthTopology("a+b+c")
+	topology.ShardCount = 2
+	runSeed(t, 0, topology, func(s *scenario) {
+		collection := s.FindCollection("a+b+c")
+		s.startNodes()
+		s.awaitReceipt(s.submitAdd(1, collection, 0))
+		countBytes, load := s.limitUplinks(collection, 100), s.newLargeValueLoad(collection)
+		load.sendPuts(putCount, 100)
+		load.awaitAnswers()
+		s.requireTerm(collection, 1)
+		neededBytes := 2 * putCount * ledger.MaxValueBytes
+		s.requireTrue(load.rejectionCount == 0 && countBytes() < neededBytes*5/4,
+			"%d rejections, and the uplinks carried %d bytes, of %d needed", load.rejectionCount, countBytes(), neededBytes)
+	})
+}

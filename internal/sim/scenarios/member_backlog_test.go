@@ -51,8 +51,14 @@ type memberBacklog struct {
 
 // runMemberBacklogScenario calls sendBacklog while company 4 is partitioned, and then run.
 func runMemberBacklogScenario(t *testing.T, downlinkMegabits int, sendBacklog, run func(*memberBacklog)) {
+	runShardedBacklogScenario(t, 1, downlinkMegabits, sendBacklog, run)
+}
+
+func runShardedBacklogScenario(t *testing.T, shardCount, downlinkMegabits int, sendBacklog, run func(*memberBacklog)) {
 	require.SkipIfShort(t)
-	runSeed(t, 0, newBandwidthTopology("a+b+c+d"), func(s *scenario) {
+	topology := newBandwidthTopology("a+b+c+d")
+	topology.ShardCount = shardCount
+	runSeed(t, 0, topology, func(s *scenario) {
 		s.startNodes()
 		b := &memberBacklog{largeValueLoad: s.newLargeValueLoad(s.FindCollection("a+b+c+d"))}
 		s.awaitReceipt(s.submitAdd(1, b.collection, 0))
@@ -148,24 +154,28 @@ func TestMemberCatchesUpWhileFifthOfDownlinkIsFree(t *testing.T) {
 // The puts take 63% of the downlink, so they must not cross it both as batches and in fetched blocks.
 func TestMemberCatchesUpWhileLoadTakesMostOfDownlink(t *testing.T) {
 	const backlogCount = 15
-	runMemberBacklogScenario(t, 10, func(b *memberBacklog) { b.sendPuts(backlogCount, 3) }, func(b *memberBacklog) {
-		b.sendPuts(90, 3)
-		require.NoError(t, b.checkLag(b.member, 2))
-		b.requireFewCopies(b.sentCount)
-	})
+	for shardCount := 1; shardCount <= 2; shardCount++ {
+		runShardedBacklogScenario(t, shardCount, 10, func(b *memberBacklog) { b.sendPuts(backlogCount, 3) }, func(b *memberBacklog) {
+			b.sendPuts(90, 3)
+			require.NoError(t, b.checkLag(b.member, 2))
+			b.requireFewCopies(b.sentCount)
+		})
+	}
 }
 
 // The block takes 15 s on the downlink, so a copy for each of the four voters would take one minute.
 func TestMemberFetchesLargeBlockOnceOverSlowDownlink(t *testing.T) {
-	runMemberBacklogScenario(t, 1, func(b *memberBacklog) {
-		b.sendDraft(b.collection, b.newDraft("large", buildLargePuts(7)...))
-		b.runFor(time.Second)
-	}, func(b *memberBacklog) {
-		b.runFor(30 * time.Second)
-		require.NoError(t, b.checkLag(b.member, 0))
-		b.requireFewCopies(7)
-		b.downlink.SetBandwidth(100 * bytesPerMegabit) // The final checks require every member to catch up.
-	})
+	for shardCount := 1; shardCount <= 2; shardCount++ {
+		runShardedBacklogScenario(t, shardCount, 1, func(b *memberBacklog) {
+			b.sendDraft(b.collection, b.newDraft("large", buildLargePuts(7)...))
+			b.runFor(time.Second)
+		}, func(b *memberBacklog) {
+			b.runFor(30 * time.Second)
+			require.NoError(t, b.checkLag(b.member, 0))
+			b.requireFewCopies(7)
+			b.downlink.SetBandwidth(100 * bytesPerMegabit) // The final checks require every member to catch up.
+		})
+	}
 }
 
 // Two puts a second, to four collections in turn, take about a quarter of the downlink.

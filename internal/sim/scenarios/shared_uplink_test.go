@@ -25,10 +25,12 @@ type sharedUplinkLoad struct {
 	neededBytes int
 }
 
-func runSharedUplinkScenario(t *testing.T, run func(*sharedUplinkLoad)) {
+func runSharedUplinkScenario(t *testing.T, shardCount int, run func(*sharedUplinkLoad)) {
 	require.SkipIfShort(t)
 	names := []string{"a+b", "a+c", "a+d", "a+b+c", "a+b+d", "a+c+d", "a+b+c+d"}
-	runSeed(t, 0, newBandwidthTopology(names...), func(s *scenario) {
+	topology := newBandwidthTopology(names...)
+	topology.ShardCount = shardCount
+	runSeed(t, 0, topology, func(s *scenario) {
 		s.startNodes()
 		load := &sharedUplinkLoad{largeValueLoad: s.newLargeValueLoad(nil)}
 		for _, name := range names {
@@ -78,7 +80,7 @@ func (l *sharedUplinkLoad) requireRecovery(timeout time.Duration) {
 }
 
 func TestCollectionsOnOneUplinkRecoverFromCongestion(t *testing.T) {
-	runSharedUplinkScenario(t, func(load *sharedUplinkLoad) {
+	runSharedUplinkScenario(t, 1, func(load *sharedUplinkLoad) {
 		load.uplink.SetBandwidth(bytesPerMegabit)
 		load.offerLoad(20*time.Second, normalPutInterval)
 		load.uplink.SetBandwidth(20 * bytesPerMegabit)
@@ -88,20 +90,22 @@ func TestCollectionsOnOneUplinkRecoverFromCongestion(t *testing.T) {
 
 // The overload offers twice the uplink's bandwidth.
 func TestCollectionsOnOneUplinkRecoverFromOverload(t *testing.T) {
-	runSharedUplinkScenario(t, func(load *sharedUplinkLoad) {
+	runSharedUplinkScenario(t, 1, func(load *sharedUplinkLoad) {
 		load.offerLoad(15*time.Second, 100*time.Millisecond)
 		load.requireRecovery(40 * time.Second)
 	})
 }
 
 func TestCollectionsOnOneUplinkRecoverFromPartition(t *testing.T) {
-	runSharedUplinkScenario(t, func(load *sharedUplinkLoad) {
-		own, others := load.splitOrderers(1)
-		load.Network.Partition(own, others, simnet.PartitionNoticed)
-		load.offerLoad(20*time.Second, normalPutInterval)
-		load.Network.Heal()
-		load.requireRecovery(20 * time.Second)
-	})
+	for shardCount := 1; shardCount <= 2; shardCount++ {
+		runSharedUplinkScenario(t, shardCount, func(load *sharedUplinkLoad) {
+			own, others := load.splitOrderers(1)
+			load.Network.Partition(own, others, simnet.PartitionNoticed)
+			load.offerLoad(20*time.Second, normalPutInterval)
+			load.Network.Heal()
+			load.requireRecovery(20 * time.Second)
+		})
+	}
 }
 
 // runSlowDownlinkScenario puts 20 MiB at twice the downlink of the leader's member. The other three members are a quorum.
