@@ -69,6 +69,7 @@ func (m *Mempool) addReport(reporter ledger.NodeID, report *wire.LaneReport) err
 	}
 	if isAnyComplete {
 		m.pool.advance()
+		m.closeLaneFetches()
 	}
 	return nil
 }

@@ -72,11 +72,25 @@ func (m *Mempool) fetchOfferedBodies(received offer, missingDigests []byte) {
 	}
 }
 
+// closeLaneFetches ends the fetches of offered batches that are now reported or ordered. The copy that a relay
+// receives ends the fetch of a body by itself, but a voter never receives the copies for its company's other clusters.
+func (m *Mempool) closeLaneFetches() {
+	if len(m.laneFetches) == 0 {
+		return
+	}
+	// Closing one can commit a block, and so call this function again.
+	fetches, ancestors := m.laneFetches, m.getCommittedChain()
+	m.laneFetches = nil
+	fetches = slices.DeleteFunc(fetches, func(closeIfHeld func(chain) bool) bool { return closeIfHeld(ancestors) })
+	m.laneFetches = append(m.laneFetches, fetches...)
+}
+
 func (m *Mempool) openOfferDemand(offerer ledger.NodeID, offered *offeredBodies, request bodies.Request, isInLane bool) {
 	var demand *bodies.Demand
-	heldBytes := 0
+	heldBytes, isClosed := 0, false
 	closeDemand := func() {
 		demand.Close()
+		isClosed = true
 		offered.demandCount, offered.heldBytes = offered.demandCount-1, offered.heldBytes-heldBytes
 		for _, digest := range request.Digests {
 			delete(offered.isOverdue, digest)
@@ -101,6 +115,26 @@ func (m *Mempool) openOfferDemand(offerer ledger.NodeID, offered *offeredBodies,
 		m.addOffer(received)
 	}
 	demand = m.Bodies.OpenDemand(request)
+	if isInLane {
+		m.laneFetches = append(m.laneFetches, func(ancestors chain) bool {
+			if isClosed {
+				return true
+			}
+			reported := offer{sender: offerer, isInLane: true}
+			for index, digest := range request.Digests {
+				if demand.Batches[index] != nil || m.ordered.digests[digest] {
+					continue
+				}
+				if !m.isReported(digest, ancestors) {
+					return false
+				}
+				reported.digests, reported.isOverdue = append(reported.digests, digest), reported.isOverdue || offered.isOverdue[digest]
+			}
+			closeDemand()
+			m.addOffer(reported)
+			return true
+		})
+	}
 	if offered.demandCount++; demand.MissingCount < len(request.Digests) {
 		request.HandleArrival(slices.DeleteFunc(slices.Clone(demand.Batches), func(batch *ledger.Batch) bool { return batch == nil }))
 	}

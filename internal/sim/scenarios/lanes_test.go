@@ -350,6 +350,7 @@ func TestLaneBatchesCrossEachSlowLinkOnce(t *testing.T) {
 		load.awaitAnswers()
 		s.requireTerm(collection, 1)
 		neededBytes := 2 * putCount * ledger.MaxValueBytes
+		t.Logf("the uplinks carried %d bytes, of %d needed", countBytes(), neededBytes)
 		s.requireTrue(load.rejectionCount == 0 && countBytes() < neededBytes*5/4,
 			"%d rejections, and the uplinks carried %d bytes, of %d needed", load.rejectionCount, countBytes(), neededBytes)
 	})
