@@ -6,6 +6,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 ## Ordering
 
 - [Ordering digests](availability.md)
+- [Lanes for shared collections](lanes.md)
 - [Leader change](leader-change.md)
 - [Leaders and relays by measured speed](leader-speed.md)
 - [How a commit reaches the rest of a company](commit-attestations.md)
