@@ -50,7 +50,8 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [A filter's memory with a thousand collections](filter-memory.md)
 - [A filter's heap under a data limit](filter-heap.md)
 - [The timing channel through the firewall](timing-channel.md)
-- [A budget for the release deadlines](release-budget.md)
+- [A budget for the release deadlines](release-budget.md). It is **superseded** by the next entry.
+- [A hard limit on the timing channel](release-limit.md)
 - [A filter's own stalls](filter-stalls.md)
 - [Checking and rehearsing the network separation](network-separation.md)
 

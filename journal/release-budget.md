@@ -4,8 +4,8 @@
 
 The [first deadlines](timing-channel.md#deadlines) kept one delay per size class, in steps of 2 ms, up to 48 ms. Past that limit
 they leaked 41 to 48 bit/s. They added 7 to 16 ms to the median on virtual machines, and a lone add took 24 ms after a phase of
-scans, because a delay fell by only 1 ms per second. [docs/internals/firewall.md](../docs/internals/firewall.md#timing) has the policy that replaced
-them. `experiments/timingchannel` keeps both earlier policies.
+scans, because a delay fell by only 1 ms per second. This entry is about the policy that replaced
+them, until [a hard limit](release-limit.md) replaced it in turn. Commit 35dbc484 has all three in `experiments/timingchannel`.
 
 ## Results
 

@@ -28,7 +28,7 @@ type Platform struct {
 func NewFactory(scenario Scenario, platform Platform) daemon.MachineFactory {
 	return func(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, store kv.Store) (node.Machine, error) {
 		if isFilter := ledger.NodeID(config.Node).Role() == ledger.RoleFilter; scenario.IsHonest && isFilter {
-			return filter.NewWithPolicy(env, config, directory, scenario.TickPeriod, scenario.Policy.newPolicy(ledger.NodeID(config.Node).Row()))
+			return filter.NewWithPolicy(env, config, directory, scenario.TickPeriod, scenario.Policy.newPolicy(ledger.NodeID(config.Node).Row(), len(directory.Collections)))
 		} else if scenario.IsHonest {
 			return daemon.NewMachine(env, config, directory, store)
 		}
@@ -39,11 +39,11 @@ func NewFactory(scenario Scenario, platform Platform) daemon.MachineFactory {
 		var err error
 		switch {
 		case m.id == Cluster.Filter(scenario.FaultyRow, 0):
-			m.Machine, err = filter.NewWithPolicy(m, config, directory, NoTick, immediatePolicy{})
+			m.Machine, err = filter.NewWithPolicy(m, config, directory, NoTick, PolicyName("").newPolicy(m.id.Row(), len(directory.Collections)))
 		case m.id.Role() == ledger.RoleFilter:
-			policy := scenario.Policy.newPolicy(m.id.Row())
+			policy := scenario.Policy.newPolicy(m.id.Row(), len(directory.Collections))
 			if (scenario.Delay > 0 || scenario.TimesBlocks) && m.id.Cluster() == Cluster && m.id.Row() != scenario.FaultyRow {
-				policy = observedPolicy{policy, m}
+				policy = observedPolicy{policy, m.recordRelease, map[int]time.Time{}}
 			}
 			m.Machine, err = filter.NewWithPolicy(m, config, directory, scenario.TickPeriod, policy)
 		default:
@@ -127,6 +127,14 @@ func (m *machine) Send(message *wire.Message, to ...ledger.NodeID) {
 		return // The honest filter of row 1 must not get ahead of the faulty one.
 	}
 	m.Env.Send(message, to...)
+}
+
+func (m *machine) recordRelease(statement *ledger.Statement, delay time.Duration, sentAt time.Time, lateness time.Duration) {
+	sample := Sample{Symbol: m.getDelaySymbol(statement.Collection, statement.Sequence, m.id), TimeNs: sentAt.UnixNano(), Latency: lateness}
+	if m.TimesBlocks {
+		sample = Sample{TimeNs: sentAt.Add(-delay).UnixNano(), Height: statement.Height}
+	}
+	m.platform.Record(sample)
 }
 
 // recordBlock records a block that goes inward, with the symbol of the last flood.

@@ -8,9 +8,12 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/filter"
+	"pinegate.example/cordon/internal/filter/deadline"
+	"pinegate.example/cordon/internal/require"
 )
 
-const modelWarmUp, modelDuration = time.Minute, 5 * time.Minute
+// modelWarmUp lets a sender drain the filters' buckets.
+const modelWarmUp, modelDuration = 5 * time.Minute, 5 * time.Minute
 
 func newConstantLoad(collectionCount int, blockInterval time.Duration, rate float64) modelLoad {
 	return modelLoad{collectionCount, blockInterval, func(time.Duration) float64 { return rate }, false}
@@ -51,7 +54,7 @@ func (o *modelOutcome) getQuantileMilliseconds(quantile float64) float64 {
 func (m *model) runPeriod(duration time.Duration) (outcome modelOutcome) {
 	m.onAnswer = func(block *modelBlock) {
 		outcome.latencies = append(outcome.latencies, m.GetElapsed()-block.createdAt)
-		outcome.transactionCount += block.TransactionCount
+		outcome.transactionCount += block.transactionCount
 	}
 	m.RunFor(duration)
 	return outcome
@@ -60,13 +63,15 @@ func (m *model) runPeriod(duration time.Duration) (outcome modelOutcome) {
 // measureModelChannel returns the rate that sender achieves, and the rate that the honest row's meters count.
 func measureModelChannel(policy PolicyName, load modelLoad, sender modelSender) (achieved, metered float64) {
 	m := newModel(policy, load, sender, modelWarmUp)
-	m.RunFor(modelWarmUp + modelDuration)
+	m.RunFor(modelWarmUp)
+	startBits := m.sumSpentBits(1 - sender.faultyRow)
+	m.RunFor(modelDuration)
 	samples := make([]Sample, len(m.samples))
 	for index, sample := range m.samples {
 		samples[index] = *sample
 	}
 	estimate := EstimateInformation(samples, filter.TickPeriod)
-	return estimate.GetBitsPerSecond(), m.meteredBits[1-sender.faultyRow] / modelDuration.Seconds()
+	return estimate.GetBitsPerSecond(), (m.sumSpentBits(1-sender.faultyRow) - startBits) / modelDuration.Seconds()
 }
 
 // findBestModelEncoding returns the highest rates over the densities, delays and symbol lengths.
@@ -94,6 +99,19 @@ func findBestModelEncoding(policy PolicyName, load modelLoad, placement modelSen
 	return achieved, metered
 }
 
+// v0.4.0 let this sender carry 15 bit/s.
+func TestSenderStaysWithinBudgetWhileExecutorIsDown(t *testing.T) {
+	require.SkipIfShort(t)
+	t.Parallel()
+	sender := modelSender{isExecutorDown: true, density: 0.02, delay: 400 * time.Millisecond, symbolBlocks: 1}
+	for policy, isWithinBudget := range map[PolicyName]bool{Budget: true, NextTick: false} {
+		rate, _ := measureModelChannel(policy, newConstantLoad(16, 100*time.Millisecond, 3000), sender)
+		if t.Logf("%s: %.1f bit/s", policy, rate); (rate <= deadline.BitsPerSecond) != isWithinBudget {
+			t.Errorf("%s: the sender carries %.1f bit/s, and the budget is %d", policy, rate, deadline.BitsPerSecond)
+		}
+	}
+}
+
 // BenchmarkModelLatency compares the policies' firewall latency and throughput without faults.
 func BenchmarkModelLatency(b *testing.B) {
 	for _, load := range modelLoads {
@@ -101,11 +119,14 @@ func BenchmarkModelLatency(b *testing.B) {
 			b.Run(fmt.Sprintf("%s/%s", load, policy), func(b *testing.B) {
 				m := newModel(policy, load, modelSender{}, modelWarmUp)
 				m.RunFor(modelWarmUp)
+				startBits := m.sumSpentBits(0)
 				outcome := m.runPeriod(modelDuration)
 				b.ReportMetric(outcome.getQuantileMilliseconds(0.5), "p50_ms")
 				b.ReportMetric(outcome.getQuantileMilliseconds(0.99), "p99_ms")
 				b.ReportMetric(float64(outcome.transactionCount)/modelDuration.Seconds(), "tx/s")
-				b.ReportMetric(max(m.meteredBits[0], m.meteredBits[1])/modelDuration.Seconds(), "metered_bit/s")
+				_, balance := m.filters[0][0].policy.GetAccount(m.getTime())
+				b.ReportMetric(balance, "balance_bits")
+				b.ReportMetric((m.sumSpentBits(0)-startBits)/modelDuration.Seconds(), "metered_bit/s")
 			})
 		}
 	}

@@ -7,13 +7,15 @@ import (
 
 	"pinegate.example/cordon/internal/filter/deadline"
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/orderer/flowcontrol"
 	"pinegate.example/cordon/internal/sim/simnet"
 )
 
 // This file is a queueing model of one firewall around the real release policies. Unlike the simulator, it
 // has executors that saturate and machines that pause, and it covers ten minutes in under a second.
 // Its constants reproduce the firewall latencies that 2-core virtual machines had without deadlines.
+
+// creditWindow is the number of unanswered transactions that the orderers admit: what the executors complete in 800 ms.
+const creditWindow = 24000
 
 // modelLoad is the offered load of a model.
 type modelLoad struct {
@@ -41,11 +43,11 @@ type modelSender struct {
 type modelMachine struct{ pauseStart, pauseEnd time.Duration }
 
 type modelBlock struct {
-	deadline.Block
-	index              int
-	createdAt          time.Duration
-	commonNoise, stall time.Duration
-	isStarted          [3]bool
+	collection, transactionCount int
+	index                        int
+	createdAt                    time.Duration
+	commonNoise, stall           time.Duration
+	isStarted                    [3]bool
 	// isForwarded is true once the faulty filter of row 1 has the release.
 	isForwarded bool
 	symbols     [2]*Sample
@@ -53,23 +55,24 @@ type modelBlock struct {
 }
 
 type modelRelease struct {
-	deadline    deadline.Deadline
-	copyCount   int
-	certifiedAt time.Time
+	copyCount               int
+	acceptedAt, certifiedAt time.Time
 }
 
 type modelFilter struct {
 	modelMachine
 	policy deadline.Policy
-	meter  deadline.Meter
+	// tickAt is zero unless a tick is requested.
+	tickAt time.Time
 	// streams is by collection.
-	streams []modelStream
+	streams []*modelStream
 }
 
+// modelStream is the deadline.Backlog of one collection in one filter.
 type modelStream struct {
 	acceptedCount, sentCount int
-	isScheduled              bool
-	previous                 deadline.Departure
+	model                    *model
+	row, index, collection   int
 }
 
 type model struct {
@@ -88,10 +91,9 @@ type model struct {
 	blocks         [][]*modelBlock
 	answeredCounts []int
 	onAnswer       func(block *modelBlock)
-	// samples and meteredBits, which is by row, start after warmUp.
-	warmUp      time.Duration
-	samples     []*Sample
-	meteredBits [2]float64
+	// samples start after warmUp.
+	warmUp  time.Duration
+	samples []*Sample
 }
 
 func newModel(policy PolicyName, load modelLoad, sender modelSender, warmUp time.Duration) *model {
@@ -102,7 +104,7 @@ func newModel(policy PolicyName, load modelLoad, sender modelSender, warmUp time
 	}
 	for row := range m.filters {
 		for index := range m.filters[row] {
-			m.filters[row][index] = modelFilter{policy: policy.newPolicy(row), streams: make([]modelStream, load.collectionCount)}
+			m.initializeFilter(row, index, policy)
 		}
 	}
 	for index := range m.executors {
@@ -148,17 +150,19 @@ func (m *model) drawStall() time.Duration {
 	return 0
 }
 
-// createBlock commits a block. Like an orderer, it admits only a light client while the collection's backlog is old.
+// createBlock commits a block. Like an orderer, it admits only a light client beyond the collection's part of creditWindow.
 func (m *model) createBlock(collection int) {
 	interval := m.blockInterval/2 + time.Duration(m.random.Int64N(int64(m.blockInterval)))
 	interval += m.drawStall()
 	m.Schedule(interval, func() {
 		now, earlier := m.GetElapsed(), m.blocks[collection]
 		block := &modelBlock{index: len(earlier), createdAt: now, commonNoise: m.drawExponential(1200 * time.Microsecond)}
-		block.Collection, block.TransactionCount, block.HasCrossSection = ledger.CollectionID(collection), 1, true
-		if backlog := earlier[m.answeredCounts[collection]:]; len(backlog) == 0 || now-backlog[0].createdAt < flowcontrol.TargetLatency {
-			block.TransactionCount += int(m.getRate(now) * interval.Seconds() / float64(m.collectionCount))
+		block.collection, block.transactionCount = collection, 1
+		credit := creditWindow / m.collectionCount
+		for _, unanswered := range earlier[m.answeredCounts[collection]:] {
+			credit -= unanswered.transactionCount
 		}
+		block.transactionCount += min(int(m.getRate(now)*interval.Seconds()/float64(m.collectionCount)), max(credit, 0))
 		block.stall = m.drawStall()
 		m.drawSymbols(block)
 		m.blocks[collection] = append(earlier, block)
@@ -170,7 +174,7 @@ func (m *model) createBlock(collection int) {
 func (m *model) drawSymbols(block *modelBlock) {
 	for index := range block.symbols {
 		if block.index%max(m.symbolBlocks, 1) > 0 {
-			block.symbols[index] = m.blocks[block.Collection][block.index-1].symbols[index]
+			block.symbols[index] = m.blocks[block.collection][block.index-1].symbols[index]
 			continue
 		}
 		block.symbols[index] = &Sample{TimeNs: int64(block.createdAt)}
@@ -188,17 +192,16 @@ func (m *model) sendBlock(row int, block *modelBlock) {
 	for index := range m.filters[row] {
 		f := &m.filters[row][index]
 		m.runOn(&f.modelMachine, m.drawHop(), func() {
-			for stream := &f.streams[block.Collection]; stream.acceptedCount <= block.index; stream.acceptedCount++ {
-				m.acceptBlock(row, index, m.blocks[block.Collection][stream.acceptedCount])
+			for stream := f.streams[block.collection]; stream.acceptedCount <= block.index; stream.acceptedCount++ {
+				m.acceptBlock(row, index, m.blocks[block.collection][stream.acceptedCount])
 			}
-			m.scheduleRelease(row, index, block.Collection)
+			m.requestTick(f)
 		})
 	}
 }
 
 func (m *model) acceptBlock(row, index int, block *modelBlock) {
-	block.AcceptedAt = m.getTime()
-	block.filters[row][index].deadline = m.filters[row][index].policy.ScheduleBlock(block.Block)
+	block.filters[row][index].acceptedAt = m.getTime()
 	if row == 0 {
 		m.sendBlock(1, block)
 		return
@@ -220,10 +223,10 @@ func (m *model) executeBlock(executor int, block *modelBlock) {
 		}
 		return
 	}
-	e, now, count := &m.executors[executor], m.GetElapsed(), time.Duration(block.TransactionCount)
+	e, now, count := &m.executors[executor], m.GetElapsed(), time.Duration(block.transactionCount)
 	service := 700*time.Microsecond + count*30*time.Microsecond
 	service = service*3/4 + m.drawExponential(service/4)
-	startAt, freeAt := max(e.freeAt[block.Collection], now), &e.freeAt[block.Collection]
+	startAt, freeAt := max(e.freeAt[block.collection], now), &e.freeAt[block.collection]
 	*freeAt = startAt
 	sharedTime := service
 	for _, otherFreeAt := range e.freeAt {
@@ -254,45 +257,89 @@ func (m *model) sendCopies(row int, block *modelBlock, symbolDelay time.Duration
 			release := &block.filters[row][index]
 			if release.copyCount++; release.copyCount == row+1 {
 				release.certifiedAt = m.getTime()
-				m.scheduleRelease(row, index, block.Collection)
 			}
 		})
 	}
 }
 
-func (m *model) scheduleRelease(row, index int, collection ledger.CollectionID) {
+func (m *model) initializeFilter(row, index int, policy PolicyName) {
 	f := &m.filters[row][index]
-	stream := &f.streams[collection]
-	if stream.isScheduled || stream.sentCount == stream.acceptedCount {
-		return
+	for collection := range m.collectionCount {
+		f.streams = append(f.streams, &modelStream{model: m, row: row, index: index, collection: collection})
 	}
-	block := m.blocks[collection][stream.sentCount]
-	release := block.filters[row][index]
-	if release.certifiedAt.IsZero() {
-		return
-	}
-	departure := f.policy.PlanDeparture(release.deadline, stream.previous, release.certifiedAt)
-	stream.isScheduled = true
-	m.runOn(&f.modelMachine, departure.SendAt.Sub(m.getTime()), func() {
-		stream.isScheduled, stream.previous, stream.sentCount = false, departure, stream.sentCount+1
-		f.policy.NoteDeparture(nil, departure)
-		if bitCount := f.meter.MeasureDeparture(departure); block.createdAt > m.warmUp {
-			m.meteredBits[row] += bitCount
-		}
+	f.policy = observedPolicy{policy.newPolicy(row, m.collectionCount), func(sent *ledger.Statement, _ time.Duration, _ time.Time, lateness time.Duration) {
 		if row != m.faultyRow {
-			block.symbols[index].Latency += departure.SendAt.Sub(departure.DueAt)
+			m.blocks[sent.Collection][sent.Height].symbols[index].Latency += lateness
 		}
-		if row == 1 {
-			m.sendCopies(0, block, 0)
-		} else {
-			m.runOn(&m.orderer, m.drawHop(), func() { m.answerThrough(block) })
+	}, map[int]time.Time{}}
+}
+
+// sumSpentBits returns what the filters of row have paid.
+func (m *model) sumSpentBits(row int) (sum float64) {
+	for index := range m.filters[row] {
+		spentBits, _ := m.filters[row][index].policy.GetAccount(m.getTime())
+		sum += spentBits
+	}
+	return sum
+}
+
+func (f *modelFilter) listBacklogs() (backlogs []deadline.Backlog) {
+	for _, stream := range f.streams {
+		if stream.CountReleases() > 0 {
+			backlogs = append(backlogs, stream)
 		}
-		m.scheduleRelease(row, index, collection)
+	}
+	return backlogs
+}
+
+func (m *model) requestTick(f *modelFilter) {
+	now, tickAt := m.getTime(), f.tickAt
+	for _, backlog := range f.listBacklogs() {
+		decideAt := deadline.RoundUp(now.Add(max(f.policy.PlanDecision(backlog, now).Sub(now), 0)), deadline.Resolution)
+		if tickAt.IsZero() || decideAt.Before(tickAt) {
+			tickAt = decideAt
+		}
+	}
+	if tickAt.Equal(f.tickAt) {
+		return
+	}
+	f.tickAt = tickAt
+	m.runOn(&f.modelMachine, tickAt.Sub(now), func() {
+		if tickAt.Equal(f.tickAt) {
+			f.tickAt = time.Time{}
+			f.policy.SendDueReleases(f.listBacklogs(), tickAt, m.getTime())
+			m.requestTick(f)
+		}
 	})
 }
 
+func (s *modelStream) getRelease(offset int) modelRelease {
+	return s.model.blocks[s.collection][s.sentCount+offset].filters[s.row][s.index]
+}
+
+func (s *modelStream) GetCollectionIndex() int { return s.collection }
+
+func (s *modelStream) CountReleases() int { return s.acceptedCount - s.sentCount }
+
+func (s *modelStream) GetAcceptanceTime(offset int) time.Time { return s.getRelease(offset).acceptedAt }
+
+func (s *modelStream) GetCertification(offset int) deadline.Certification {
+	return deadline.Certification{At: s.getRelease(offset).certifiedAt}
+}
+
+func (s *modelStream) SendRelease(bool) *ledger.Statement {
+	m, block, sent := s.model, s.model.blocks[s.collection][s.sentCount], &ledger.Statement{}
+	sent.Collection, sent.Height, s.sentCount = uint64(s.collection), uint64(block.index), s.sentCount+1
+	if s.row == 1 {
+		m.sendCopies(0, block, 0)
+	} else {
+		m.runOn(&m.orderer, m.drawHop(), func() { m.answerThrough(block) })
+	}
+	return sent
+}
+
 func (m *model) answerThrough(block *modelBlock) {
-	for count := &m.answeredCounts[block.Collection]; *count <= block.index; *count++ {
-		m.onAnswer(m.blocks[block.Collection][*count])
+	for count := &m.answeredCounts[block.collection]; *count <= block.index; *count++ {
+		m.onAnswer(m.blocks[block.collection][*count])
 	}
 }

@@ -1,7 +1,6 @@
 package timingchannel
 
 import (
-	"math/bits"
 	"time"
 
 	"pinegate.example/cordon/internal/filter"
@@ -13,130 +12,68 @@ import (
 type PolicyName string
 
 // The release policies. Budget is the product's, and the others were rejected.
+// Commit 35dbc484 has two more: a delay per size class, and the regression of v0.4.0.
 const (
-	NextTick    PolicyName = "next_tick"
-	SizeClasses PolicyName = "size_classes"
-	FixedDelay  PolicyName = "fixed_delay"
-	Budget      PolicyName = "budget"
+	NextTick   PolicyName = "next_tick"
+	FixedDelay PolicyName = "fixed_delay"
+	Budget     PolicyName = "budget"
 )
 
 // Policies lists every release policy.
-var Policies = []PolicyName{NextTick, SizeClasses, FixedDelay, Budget}
+var Policies = []PolicyName{NextTick, FixedDelay, Budget}
+
+// immediatePeriod is the period of a filter without a policy, which sends a release almost as soon as it is certified.
+const immediatePeriod = 100 * time.Microsecond
 
 // newPolicy returns the policy of a filter in row 0 or 1.
-func (name PolicyName) newPolicy(row int) deadline.Policy {
-	// The rejected policies send at whole ticks, in row 0 half a period after those of row 1.
-	ticks := nextTickPolicy{offset: time.Duration(1-row) * filter.TickPeriod / 2}
+func (name PolicyName) newPolicy(row, collectionCount int) deadline.Policy {
+	scheduler := deadline.NewScheduler(row, 1, collectionCount, deadline.BitsPerSecond)
+	periodic := &periodicPolicy{Policy: scheduler, period: immediatePeriod, missedAt: make([]time.Time, collectionCount)}
 	switch name {
 	case Budget:
-		return deadline.NewScheduler(row, 1, deadline.BitsPerSecond)
-	case SizeClasses:
-		return &sizeClassPolicy{ticks: ticks}
+		return scheduler
 	case FixedDelay:
-		return fixedDelayPolicy{delay: []time.Duration{176 * time.Millisecond, 144 * time.Millisecond}[row]}
+		periodic.period, periodic.delay = filter.TickPeriod, []time.Duration{176 * time.Millisecond, 144 * time.Millisecond}[row]
 	case NextTick:
-		return ticks
-	default:
-		return immediatePolicy{}
+		// Row 0 sends half a period after row 1.
+		periodic.period, periodic.offset = filter.TickPeriod, time.Duration(1-row)*filter.TickPeriod/2
 	}
+	return periodic
 }
 
-// immediatePolicy sends a release as soon as it is certified.
-type immediatePolicy struct{}
-
-func (immediatePolicy) ScheduleBlock(block deadline.Block) deadline.Deadline {
-	return deadline.Deadline{Block: block}
+// periodicPolicy sends a release at the first tick after its constant delay. One that is not
+// certified by then waits for that delay again, or else for the next tick. It pays for nothing.
+type periodicPolicy struct {
+	// Policy schedules the requests for bodies.
+	deadline.Policy
+	delay, period, offset time.Duration
+	// missedAt is by collection.
+	missedAt []time.Time
 }
 
-func (immediatePolicy) PlanDeparture(due deadline.Deadline, _ deadline.Departure, certifiedAt time.Time) deadline.Departure {
-	return deadline.Departure{Deadline: due, DueAt: due.AcceptedAt, SendAt: certifiedAt}
-}
+func (p *periodicPolicy) GetDelay(int) time.Duration { return p.delay }
 
-func (immediatePolicy) NoteTick(_, _ time.Time) {}
-
-func (immediatePolicy) NoteDeparture(*ledger.Statement, deadline.Departure) {}
-
-// fixedDelayPolicy gives every release the product's largest delay. A later one leaves at the next multiple of that delay.
-type fixedDelayPolicy struct {
-	immediatePolicy
-	delay time.Duration
-}
-
-func (p fixedDelayPolicy) PlanDeparture(due deadline.Deadline, previous deadline.Departure, certifiedAt time.Time) deadline.Departure {
-	departure := deadline.Departure{Deadline: due, DueAt: due.AcceptedAt.Add(p.delay).Truncate(filter.TickPeriod)}
-	if previous.SendAt.After(departure.DueAt) {
-		departure.DueAt = previous.SendAt
+func (p *periodicPolicy) findSendTime(backlog deadline.Backlog) time.Time {
+	earliest := backlog.GetAcceptanceTime(0).Add(p.delay)
+	if retryAt := p.missedAt[backlog.GetCollectionIndex()].Add(max(p.delay, 1)); retryAt.After(earliest) {
+		earliest = retryAt
 	}
-	for departure.SendAt = departure.DueAt; departure.SendAt.Before(certifiedAt); departure.MissCount++ {
-		departure.SendAt = departure.SendAt.Add(p.delay)
-	}
-	return departure
+	return deadline.RoundUp(earliest.Add(-p.offset), p.period).Add(p.offset)
 }
 
-// nextTickPolicy sends a release at the first tick after its certification.
-type nextTickPolicy struct {
-	immediatePolicy
-	offset time.Duration
+func (p *periodicPolicy) PlanDecision(backlog deadline.Backlog, _ time.Time) time.Time {
+	return p.findSendTime(backlog)
 }
 
-func (p nextTickPolicy) findTick(earliest time.Time) time.Time {
-	return deadline.RoundUp(earliest.Add(-p.offset), filter.TickPeriod).Add(p.offset)
-}
-
-func (p nextTickPolicy) PlanDeparture(due deadline.Deadline, previous deadline.Departure, certifiedAt time.Time) deadline.Departure {
-	dueAt := due.AcceptedAt.Add(due.Delay)
-	lateness := max(certifiedAt.Sub(dueAt), previous.SendAt.Sub(dueAt), 0)
-	sendAt := p.findTick(dueAt.Add(lateness))
-	return deadline.Departure{Deadline: due, DueAt: dueAt, SendAt: sendAt, MissCount: int(sendAt.Sub(dueAt) / filter.TickPeriod)}
-}
-
-const (
-	missInterval = 2 * time.Second
-	delayStep    = 2 * time.Millisecond
-	maxDelay     = 48 * time.Millisecond
-	// Blocks are in one size class if their transaction counts have equally many octal digits.
-	sizeClassBits, sizeClassCount = 3, 6
-)
-
-// sizeClassPolicy keeps one delay for each class of blocks. A miss adds delayStep to it, and each
-// missInterval takes delayStep off the classes in use. A late release leaves at the next tick.
-type sizeClassPolicy struct {
-	immediatePolicy
-	ticks       nextTickPolicy
-	lastBlockAt time.Time
-	// classes has the size classes of blocks without a cross section, and then of those with one.
-	classes [2][sizeClassCount]blockClass
-}
-
-type blockClass struct {
-	delay      time.Duration
-	lastMissAt time.Time
-}
-
-func (p *sizeClassPolicy) findClass(block deadline.Block) *blockClass {
-	sizeClass := min((bits.Len(uint(block.TransactionCount|1))-1)/sizeClassBits, sizeClassCount-1)
-	if block.HasCrossSection {
-		return &p.classes[1][sizeClass]
-	}
-	return &p.classes[0][sizeClass]
-}
-
-func (p *sizeClassPolicy) ScheduleBlock(block deadline.Block) deadline.Deadline {
-	class, elapsed := p.findClass(block), min(max(block.AcceptedAt.Sub(p.lastBlockAt), 0), time.Hour)
-	p.lastBlockAt = block.AcceptedAt
-	class.delay = max(class.delay-elapsed/(missInterval/delayStep), 0)
-	return deadline.Deadline{Block: block, Delay: class.delay}
-}
-
-func (p *sizeClassPolicy) PlanDeparture(due deadline.Deadline, previous deadline.Departure, certifiedAt time.Time) deadline.Departure {
-	return p.ticks.PlanDeparture(due, previous, certifiedAt)
-}
-
-// NoteDeparture counts the late releases of one tick as one miss, and ignores one that no allowed delay would have covered.
-func (p *sizeClassPolicy) NoteDeparture(_ *ledger.Statement, departure deadline.Departure) {
-	class, age := p.findClass(departure.Block), departure.SendAt.Sub(departure.AcceptedAt)
-	if departure.MissCount > 0 && age < maxDelay+filter.TickPeriod && !departure.SendAt.Equal(class.lastMissAt) {
-		class.delay, class.lastMissAt = min(class.delay+delayStep, maxDelay), departure.SendAt
+func (p *periodicPolicy) SendDueReleases(backlogs []deadline.Backlog, _, now time.Time) {
+	for _, backlog := range backlogs {
+		for backlog.CountReleases() > 0 && !p.findSendTime(backlog).After(now) {
+			if certification := backlog.GetCertification(0); certification.At.IsZero() {
+				p.missedAt[backlog.GetCollectionIndex()] = now
+			} else {
+				backlog.SendRelease(!certification.LacksBody)
+			}
+		}
 	}
 }
 
@@ -144,18 +81,39 @@ func (p *sizeClassPolicy) NoteDeparture(_ *ledger.Statement, departure deadline.
 // receiver would have to compute the deadlines from noisy arrival times.
 type observedPolicy struct {
 	deadline.Policy
-	machine *machine
+	// observe gets, as lateness, the time since the first decision about the release.
+	observe func(statement *ledger.Statement, delay time.Duration, sentAt time.Time, lateness time.Duration)
+	// dueTimes is by collection, and is set while that is late.
+	dueTimes map[int]time.Time
 }
 
-func (p observedPolicy) NoteDeparture(statement *ledger.Statement, departure deadline.Departure) {
-	m := p.machine
-	sample := Sample{
-		Symbol: m.getDelaySymbol(statement.Collection, statement.Sequence, m.id), TimeNs: departure.SendAt.UnixNano(),
-		Latency: departure.SendAt.Sub(departure.DueAt),
+type observedBacklog struct {
+	deadline.Backlog
+	onSend func(*ledger.Statement)
+}
+
+func (b observedBacklog) SendRelease(keepsBody bool) *ledger.Statement {
+	statement := b.Backlog.SendRelease(keepsBody)
+	b.onSend(statement)
+	return statement
+}
+
+func (p observedPolicy) SendDueReleases(backlogs []deadline.Backlog, dueAt, now time.Time) {
+	observed := make([]deadline.Backlog, len(backlogs))
+	for offset, backlog := range backlogs {
+		index := backlog.GetCollectionIndex()
+		if _, isLate := p.dueTimes[index]; !isLate && !p.PlanDecision(backlog, now).After(now) {
+			p.dueTimes[index] = dueAt
+		}
+		observed[offset] = observedBacklog{backlog, func(statement *ledger.Statement) {
+			// The releases behind a late one leave with it, and show nothing themselves.
+			var lateness time.Duration
+			if firstDueAt, isFirst := p.dueTimes[index]; isFirst {
+				lateness = dueAt.Sub(firstDueAt)
+			}
+			delete(p.dueTimes, index)
+			p.observe(statement, p.GetDelay(index), now, lateness)
+		}}
 	}
-	if m.TimesBlocks {
-		sample = Sample{TimeNs: departure.SendAt.Add(-departure.Delay).UnixNano(), Height: statement.Height}
-	}
-	m.platform.Record(sample)
-	p.Policy.NoteDeparture(statement, departure)
+	p.Policy.SendDueReleases(observed, dueAt, now)
 }

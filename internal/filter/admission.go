@@ -78,7 +78,7 @@ func (r *deliveryRelay) handleSlotPreemption() {
 	}
 	r.senders.SetRange(r.cache.GetFirst(), r.cache.GetEnd())
 	r.receiver.SendAcks()
-	r.onAccepted(r.cache.GetEnd() - 1)
+	r.releases.setDeliveredEnd(r.cache.GetEnd())
 }
 
 func (r *deliveryRelay) requestRefusedBlocks() {

@@ -2,10 +2,8 @@ package filter
 
 import (
 	"fmt"
-	"math"
 	"time"
 
-	"pinegate.example/cordon/internal/filter/deadline"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/timing"
@@ -40,10 +38,6 @@ type anomalyDetector struct {
 	releaseCount int
 	// anomalies holds the findings of the previous period.
 	anomalies []node.Anomaly
-
-	meter deadline.Meter
-	// revealedBits is the sum of the meter's results since the start.
-	revealedBits float64
 }
 
 type trafficCount struct{ messageCount, byteCount int }
@@ -81,15 +75,6 @@ func (d *anomalyDetector) noteRelease(entry *pendingRelease) {
 			neighbor.lateCount++
 		}
 	}
-}
-
-func (d *anomalyDetector) noteDeparture(departure deadline.Departure) {
-	d.revealedBits += d.meter.MeasureDeparture(departure)
-}
-
-func (d *anomalyDetector) describeTimingChannel() *node.TimingChannel {
-	budget := math.Ceil(deadline.BitsPerSecond / float64(d.directory.FilterFaults+1))
-	return &node.TimingChannel{BitCount: uint64(d.revealedBits), BudgetBitsPerSecond: uint64(budget)}
 }
 
 func (d *anomalyDetector) listAnomalies() []node.Anomaly {

@@ -44,13 +44,13 @@ type releaseCache struct {
 	missing []missingBody
 }
 
-func newReleaseCache(f *Filter, resumeSenders func(), sendRequest func(first uint64, count int)) *releaseCache {
+func newReleaseCache(f *Filter, collectionIndex int, resumeSenders func(), sendRequest func(first uint64, count int)) *releaseCache {
 	c := &releaseCache{
 		Cache: stream.NewCache[*cachedRelease](1), resumeSenders: resumeSenders, anomalies: f.anomalies,
 		maxRequestBytes: int(f.directory.CheckpointBytes / 2),
 	}
 	c.account = f.quotas.certifiedBodies.NewAccount(func() { c.dropBody(c.evictionOrder[0]) })
-	c.fetcher = newBodyFetcher(f, sendRequest, c.finishRequest)
+	c.fetcher = newBodyFetcher(f, collectionIndex, sendRequest, c.finishRequest)
 	return c
 }
 
@@ -125,12 +125,11 @@ func (c *releaseCache) startRequest() {
 // finishRequest stores the fetched bodies. One that is still missing joins the end of the queue.
 func (c *releaseCache) finishRequest(fetched []fetchedBody) {
 	for _, each := range fetched {
-		if release := c.Find(each.statement.Sequence); each.body != nil {
-			signed := release.withoutBody.GetRelease()
-			restored := certifiedRelease{each.statement, each.body, signed.Signature, signed.ShareGeneration}
-			c.storeBody(release, restored.buildMessage())
-			c.anomalies.expected.addMessage(len(each.body))
-		}
+		release := c.Find(each.statement.Sequence)
+		signed := release.withoutBody.GetRelease()
+		restored := certifiedRelease{each.statement, each.body, signed.Signature, signed.ShareGeneration}
+		c.storeBody(release, restored.buildMessage())
+		c.anomalies.expected.addMessage(len(each.body))
 	}
 	c.missing = slices.DeleteFunc(slices.Delete(c.missing, 0, 1), func(release missingBody) bool {
 		return release.statement.Sequence < c.GetFirst() || release.complete != nil

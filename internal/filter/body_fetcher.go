@@ -5,35 +5,29 @@ import (
 	"slices"
 	"time"
 
+	"pinegate.example/cordon/internal/filter/deadline"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/stream"
 )
 
-const (
-	// The first deadline of a request is lastRowFetchDelay in the last row, and fetchDelayPerRow
-	// more in each row further out, whose honest neighbors have their own deadlines.
-	lastRowFetchDelay = 32 * time.Millisecond
-	fetchDelayPerRow  = 48 * time.Millisecond
-	// fetchTimeout is the age from which a request ends at its next deadline, complete or not.
-	fetchTimeout = 600 * time.Millisecond
-)
-
 // bodyFetcher requests the bodies of consecutive certified bundles from all inner neighbors.
 //
 // A faulty neighbor can answer sooner than the honest ones, or not at all. A request therefore ends
-// only at a deadline. Each deadline that finds it incomplete doubles its duration.
+// only at a tick, when the policy decides so.
 type bodyFetcher struct {
-	env         node.Env
-	sendRequest func(first uint64, count int)
-	onFinished  func([]fetchedBody)
+	env             node.Env
+	ticker          *ticker
+	policy          deadline.Policy
+	collectionIndex int
+	sendRequest     func(first uint64, count int)
+	onFinished      func([]fetchedBody)
 	// accounts is indexed like the inner tier, and is charged for the answers.
 	accounts []*stream.Account
 
 	// requested is empty unless a request is running.
-	requested            []fetchedBody
-	timer                node.Timer
-	firstDelay, duration time.Duration
+	requested []fetchedBody
+	fetch     deadline.Fetch
 }
 
 // fetchedBody is one bundle of a request.
@@ -47,15 +41,14 @@ type fetchedBody struct {
 	isFinished bool
 }
 
-func newBodyFetcher(f *Filter, sendRequest func(first uint64, count int), onFinished func([]fetchedBody)) *bodyFetcher {
+func newBodyFetcher(f *Filter, collectionIndex int, sendRequest func(first uint64, count int), onFinished func([]fetchedBody)) *bodyFetcher {
 	b := &bodyFetcher{
 		env: f.env, sendRequest: sendRequest, onFinished: onFinished,
-		firstDelay: lastRowFetchDelay + time.Duration(f.directory.FilterFaults-f.id.Row())*fetchDelayPerRow,
+		ticker: f.ticker, policy: f.policy, collectionIndex: collectionIndex,
 	}
 	for _, quota := range f.quotas.fetchedBodies {
 		b.accounts = append(b.accounts, quota.NewAccount(nil))
 	}
-	b.timer = f.env.NewTimer(b.handleDeadline)
 	return b
 }
 
@@ -65,8 +58,8 @@ func (b *bodyFetcher) startRequest(statements []*ledger.Statement) {
 	for _, statement := range statements {
 		b.requested = append(b.requested, fetchedBody{statement: statement})
 	}
-	b.duration = b.firstDelay
-	b.timer.Reset(b.duration)
+	b.fetch = b.policy.StartFetch(b.ticker.getWallTime())
+	b.requestTick()
 	b.sendRequest(statements[0].Sequence, len(statements))
 }
 
@@ -96,20 +89,33 @@ func (b *bodyFetcher) handleAnswer(sender ledger.NodeID, sequence uint64, body [
 	})
 }
 
-func (b *bodyFetcher) handleDeadline() {
-	if b.duration < fetchTimeout && slices.ContainsFunc(b.requested, func(each fetchedBody) bool { return each.body == nil }) {
-		b.timer.Reset(b.duration)
-		b.duration *= 2
+func (b *bodyFetcher) requestTick() {
+	if b.isRunning() {
+		b.ticker.requestTickAt(b.collectionIndex, b.fetch.DueAt)
+	}
+}
+
+// finishIfDue runs at a tick.
+func (b *bodyFetcher) finishIfDue(now time.Time) {
+	if b.isRunning() && now.Before(b.fetch.StartedAt) { // The clock has stepped back.
+		b.fetch = b.policy.StartFetch(now)
+	}
+	if !b.isRunning() || now.Before(b.fetch.DueAt) {
 		return
 	}
-	b.onFinished(b.stopRequest())
+	hasBodies := make([]bool, len(b.requested))
+	for index, each := range b.requested {
+		hasBodies[index] = each.body != nil
+	}
+	if keptCount, isFinished := b.policy.DecideFetch(&b.fetch, hasBodies, now); isFinished {
+		b.onFinished(b.stopRequest()[:keptCount])
+	}
 }
 
 // stopRequest ends the running request, if there is one, and returns what it has fetched.
 func (b *bodyFetcher) stopRequest() []fetchedBody {
 	finished := b.requested
 	b.requested = nil
-	b.timer.Stop()
 	for index, each := range finished {
 		finished[index].isFinished = true
 		if each.body != nil {

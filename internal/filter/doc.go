@@ -8,8 +8,8 @@
 //     releases. An inner neighbor can influence only its timing.
 //   - Outward messages leave only at fixed ticks of the local clock, in the
 //     directory's order of collections, which coarsens that influence.
-//   - A release leaves no earlier than a deadline after its block, which hides most of the rest.
-//     The package deadline chooses those times.
+//   - The package deadline decides which releases and requested bodies leave at a tick. It limits the information
+//     in those decisions, and nothing else that the outer side can see depends on the inner side.
 //   - A block goes inward only with all of its batches cached. Only a stable checkpoint or the loss of a slot drops it.
 //   - The stable checkpoint comes only from the outer side, and bounds both caches.
 //   - Shares of different generations are never combined, and a share of a
@@ -20,6 +20,6 @@
 //
 // A block passes through deliveries.go, with the help of sources.go and admission.go.
 // A release passes through pending.go,
-// verifier.go, certify.go, releases.go, departures.go, bodies.go and tick.go. periodic_ticks.go detects stalls.
+// verifier.go, certify.go, releases.go, backlog.go, bodies.go and tick.go.
 // stable_checkpoint.go drops it, body_fetcher.go restores evicted bodies, and anomalies.go reports unusual neighbors.
 package filter

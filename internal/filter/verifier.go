@@ -64,10 +64,10 @@ func newVerifier(env node.Env, certifier certifier, inner []ledger.NodeID) *veri
 func (v *verifier) noteCopy(relay *releaseRelay, entry *pendingRelease) {
 	now := v.env.Now()
 	if copies := v.selectCopies(entry); copies != nil {
-		// A quorum of shares includes an honest one, so its height is correct.
+		// A quorum of shares includes an honest one, so its sequence number is correct.
 		if entry.verifyAt.IsZero() && v.certifier.isCombining {
-			found, _ := relay.findDeadline(copies[0].statement.Height)
-			entry.verifyAt = now.Add(min(max(found.AcceptedAt.Add(found.Delay-minVerificationLead).Sub(now), 0), maxShareWait))
+			latestAt := relay.findDeadline(copies[0].statement.Sequence).Add(-minVerificationLead)
+			entry.verifyAt = now.Add(min(max(latestAt.Sub(now), 0), maxShareWait))
 		}
 		v.enqueueRelay(relay)
 		v.scheduleBatch(v.getWaitingTime(entry, copies, now))
@@ -209,7 +209,6 @@ func (v *verifier) finishBatch(items []batchItem, result batchResult) {
 	}
 	for _, item := range items {
 		v.enqueueRelay(item.relay)
-		item.relay.requestTick()
 	}
 	v.startBatch()
 }

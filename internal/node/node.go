@@ -70,6 +70,8 @@ func (s *Status) SetUnreadyCause(cause string) {
 
 // TimingChannel is a filter's account of what the times of its releases can have carried since it started.
 type TimingChannel struct {
+	// BalanceBits is what the filter may still spend at once. It holds its releases while that is nearly 0.
+	BalanceBits         uint64 `json:"balance_bits"`
 	BitCount            uint64 `json:"bit_count"`
 	BudgetBitsPerSecond uint64 `json:"budget_bits_per_second"`
 }

@@ -10,9 +10,9 @@ const (
 	Resolution = 2 * time.Millisecond
 	// A deadline is rounded to at most this fraction of its delay, so that the releases of a slow cluster share writes.
 	roundingDivisor = 16
-	// After a miss, the permitted times are at most this fraction of the release's age apart, and maxGridPeriod.
-	gridDivisor   = 4
-	maxGridPeriod = 128 * time.Millisecond
+	// The polls of a late release are at most this fraction of its age apart, and maxPollPeriod.
+	pollDivisor   = 3
+	maxPollPeriod = 128 * time.Millisecond
 	// gridOffsetPerRow covers one hop and one verification, so that a late release waits for a whole period
 	// only once if the rows' clocks agree. Nothing requires that they do.
 	gridOffsetPerRow = 6 * time.Millisecond
@@ -28,25 +28,19 @@ func choosePeriod(limit time.Duration) time.Duration {
 	return Resolution << (bits.Len64(uint64(max(limit/Resolution, 1))) - 1)
 }
 
-// grid holds the times at which one filter's releases may leave. All collections share them.
-type grid struct {
-	offset time.Duration
-	pauses pauseList
+// grid holds the times at which one filter decides. All collections share them.
+type grid struct{ offset time.Duration }
+
+func (g grid) roundUp(earliest time.Time, period time.Duration) time.Time {
+	return RoundUp(earliest.Add(-g.offset), period).Add(g.offset)
 }
 
-func (g *grid) roundUp(earliest time.Time, period time.Duration) time.Time {
-	return g.pauses.skipPause(RoundUp(earliest.Add(-g.offset), period).Add(g.offset))
+func (g grid) findDeadline(acceptedAt time.Time, delay time.Duration) time.Time {
+	return g.roundUp(acceptedAt.Add(delay), choosePeriod(delay/roundingDivisor))
 }
 
-// findSendTime returns the first permitted time from dueAt that is not before certifiedAt, and how many precede it.
-func (g *grid) findSendTime(acceptedAt, dueAt, certifiedAt time.Time) (sendAt time.Time, missCount int) {
-	for sendAt = dueAt; sendAt.Before(certifiedAt); missCount++ {
-		period := choosePeriod(min(sendAt.Sub(acceptedAt)/gridDivisor, maxGridPeriod))
-		sendAt = g.roundUp(sendAt.Add(period/2+1), period)
-		if period == maxGridPeriod && sendAt.Before(certifiedAt) {
-			last := g.roundUp(certifiedAt, period)
-			return last, missCount + 1 + int(last.Sub(sendAt)/period)
-		}
-	}
-	return sendAt, missCount
+// findNextPoll returns the time of the poll that follows one at polledAt.
+func (g grid) findNextPoll(acceptedAt, polledAt time.Time) time.Time {
+	period := choosePeriod(min(polledAt.Sub(acceptedAt)/pollDivisor, maxPollPeriod))
+	return g.roundUp(polledAt.Add(period/2+1), period)
 }

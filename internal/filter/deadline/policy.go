@@ -6,50 +6,42 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 )
 
-// Block is what a filter knows about the part of a committed block that its cluster executes.
-type Block struct {
-	Collection ledger.CollectionID
-	AcceptedAt time.Time
-	// LogBytes is the size of the log through the block.
-	LogBytes uint64
-	// ReservedBytes is the size that the block's submissions have reserved for their results.
-	TransactionCount, ByteCount, ReservedBytes int
-	HasCrossSection, IsCheckpoint              bool
+// Certification is the secret state of one release.
+type Certification struct {
+	// At is zero until the release is certified.
+	At time.Time
+	// LacksBody is true if the filter must request the body before an outer neighbor gets it.
+	LacksBody bool
 }
 
-// Deadline is the earliest time at which a block's releases may go outward.
-type Deadline struct {
-	Block
-	// Delay counts from AcceptedAt.
-	Delay time.Duration
-	// QueueingEndsAt, unless it is zero, is when later blocks made the window half full.
-	QueueingEndsAt time.Time
-
-	features features
-	// queuedWork is the work of the collection's blocks through this one.
-	queuedWork work
-}
-
-// Departure is the time at which one release goes outward. The zero value precedes a collection's first release.
-type Departure struct {
-	Deadline
-	// DueAt is the first time at which the release could leave, and SendAt is when it does.
-	DueAt, SendAt time.Time
-	// MissCount is the number of permitted times that passed before the release was certified.
-	MissCount int
-
-	// queueingTime is how much later than its deadline the release leaves, without the rounding of DueAt.
-	queueingTime time.Duration
+// Backlog holds, in order, one collection's releases whose blocks the filter has accepted, and that have not left.
+type Backlog interface {
+	// GetCollectionIndex returns a number below the policy's count of collections.
+	GetCollectionIndex() int
+	CountReleases() int
+	// GetAcceptanceTime returns when the filter accepted the block of a release. It never decreases with index.
+	GetAcceptanceTime(index int) time.Time
+	// GetCertification is the only method with a secret result.
+	GetCertification(index int) Certification
+	// SendRelease removes the first release, which must be certified. Unless keepsBody, the filter discards its body.
+	SendRelease(keepsBody bool) *ledger.Statement
 }
 
 // Policy assigns the times of releases. The experiments on the timing channel replace Scheduler.
+// The filter calls it only at ticks, and in reaction to its outer neighbors.
 type Policy interface {
-	// ScheduleBlock returns the deadline of a block that the filter has just accepted.
-	ScheduleBlock(block Block) Deadline
-	// PlanDeparture returns the departure of the release that follows previous in its collection. It changes no state.
-	PlanDeparture(deadline Deadline, previous Departure, certifiedAt time.Time) Departure
-	// NoteTick records a periodic tick, whose time dueAt no inner neighbor has chosen.
-	NoteTick(dueAt, firedAt time.Time)
-	// NoteDeparture records that a release goes outward.
-	NoteDeparture(statement *ledger.Statement, departure Departure)
+	// PlanDecision returns the time of the next tick that backlog needs. backlog is not empty.
+	PlanDecision(backlog Backlog, now time.Time) time.Time
+	// SendDueReleases runs at now, in the tick that was requested for dueAt. It may modify the slice backlogs, of which none is empty.
+	SendDueReleases(backlogs []Backlog, dueAt, now time.Time)
+	// GetDelay returns the time from the acceptance of a block of the collection to its deadline.
+	GetDelay(collectionIndex int) time.Duration
+	// GetAccount returns the price of all answers so far, and the bits that are available at now. It changes no state.
+	GetAccount(now time.Time) (spentBits, balance float64)
+
+	// StartFetch returns the state of a request for bodies that the filter sends inward now.
+	StartFetch(now time.Time) Fetch
+	// DecideFetch runs in a tick from fetch.DueAt. hasBodies is secret, and has an entry for each requested body.
+	// If the request ends, the filter keeps the first keptCount bodies. Otherwise fetch has a later DueAt.
+	DecideFetch(fetch *Fetch, hasBodies []bool, now time.Time) (keptCount int, isFinished bool)
 }

@@ -1,186 +1,182 @@
 package deadline
 
 import (
-	"math"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
-
-	"pinegate.example/cordon/internal/ledger"
 )
 
-const blockInterval = 10 * time.Millisecond
+const usualLatency = 10 * time.Millisecond
 
-// driver feeds one filter's scheduler with a block every blockInterval.
-type driver struct {
-	*Scheduler
-	now      time.Time
-	previous map[ledger.CollectionID]Departure
+// newSettledDriver returns a driver that has had usualLatency for 20 s, with at most about 500 blocks per second in all.
+func newSettledDriver(collectionCount int) *driver {
+	d := newDriver(collectionCount)
+	d.interval = max(blockInterval, time.Duration(collectionCount)*Resolution)
+	d.runFor(20*time.Second, useLatency(usualLatency))
+	return d
 }
 
-func newDriver() *driver {
-	return &driver{NewScheduler(1, 1, BitsPerSecond), time.Unix(1e9, 0), map[ledger.CollectionID]Departure{}}
-}
-
-// releaseBlock accepts block, and certifies its release after latency.
-func (d *driver) releaseBlock(block Block, latency time.Duration) Departure {
-	d.now = d.now.Add(blockInterval)
-	block.AcceptedAt = d.now
-	departure := d.PlanDeparture(d.ScheduleBlock(block), d.previous[block.Collection], d.now.Add(latency))
-	d.NoteDeparture(nil, departure)
-	d.previous[block.Collection] = departure
-	return departure
-}
-
-func (d *driver) releaseBlocksFor(duration time.Duration, block Block, latency time.Duration) (last Departure) {
-	for range duration / blockInterval {
-		last = d.releaseBlock(block, latency)
-	}
-	return last
-}
-
-var smallBlock = Block{TransactionCount: 1}
-
-// The second scheduler sees other certification times, which lead to the same departures.
-func TestCertificationTimeAffectsOnlyMissCount(t *testing.T) {
-	first, second, random := newDriver(), newDriver(), rand.New(rand.NewPCG(1, 1))
-	missCount := 0
-	for range 20000 {
-		block := Block{Collection: ledger.CollectionID(random.IntN(3)), TransactionCount: random.IntN(300)}
-		expected := first.releaseBlock(block, time.Duration(float64(2*time.Millisecond)/random.Float64()))
-		latency := time.Duration(0)
-		if expected.MissCount > 0 {
-			latency, missCount = expected.SendAt.Sub(expected.AcceptedAt), missCount+1
-		}
-		if actual := second.releaseBlock(block, latency); actual != expected {
-			t.Fatalf("the departure is %+v, expected %+v", actual, expected)
-		}
-		if !expected.SendAt.Equal(expected.SendAt.Truncate(Resolution)) {
-			t.Fatalf("a release leaves at %v, between two ticks", expected.SendAt)
-		}
-	}
-	if missCount == 0 {
-		t.Error("no release missed its deadline")
-	}
-}
-
-// The faulty executor chooses between a fast and a slow honest one. The entropy of the misses bounds what it can send.
-func TestEntropyOfMissesStaysWithinBudget(t *testing.T) {
-	const warmUpCount, blockCount = 6000, 180000
-	for _, slowLatency := range []time.Duration{9 * time.Millisecond, 100 * time.Millisecond} {
-		for _, density := range []float64{0.5, 0.05, 0.005} {
-			d, random, missCount := newDriver(), rand.New(rand.NewPCG(1, 1)), 0.0
-			for index := range warmUpCount + blockCount {
-				latency := time.Millisecond
-				if random.Float64() < density {
-					latency = slowLatency
-				}
-				if d.releaseBlock(smallBlock, latency).MissCount > 0 && index >= warmUpCount {
-					missCount++
-				}
+func TestStalledCollectionsDelayNoOthers(t *testing.T) {
+	for _, scenario := range []struct {
+		collectionCount, stalledCount int
+		duration                      time.Duration
+	}{
+		{2, 1, 100 * time.Millisecond}, {2, 1, time.Second}, {21, 1, 300 * time.Millisecond}, {21, 3, 3 * time.Second},
+		{21, 20, 30 * time.Second}, {450, 10, 2 * time.Second}, {450, 300, 30 * time.Second},
+	} {
+		t.Run(fmt.Sprintf("%+v", scenario), func(t *testing.T) {
+			const observedDuration = 3 * time.Second
+			undisturbed, d := newSettledDriver(scenario.collectionCount), newSettledDriver(scenario.collectionCount)
+			expected := slices.Max(undisturbed.runFor(scenario.duration+observedDuration, useLatency(usualLatency)))
+			ages := d.runFor(scenario.duration+observedDuration, d.stallFor(scenario.duration, scenario.stalledCount, usualLatency))
+			if actual := slices.Max(ages[scenario.stalledCount:]); actual > expected {
+				t.Errorf("a release of another collection waits for %v, and without the stall for %v", actual, expected)
 			}
-			p := missCount / blockCount
-			bitsPerSecond := -(p*math.Log2(p) + (1-p)*math.Log2(1-p)) / blockInterval.Seconds()
-			if !(bitsPerSecond > 1 && bitsPerSecond <= BitsPerSecond/2) {
-				t.Errorf("latency %v, density %v: one filter's misses carry %.1f bit/s", slowLatency, density, bitsPerSecond)
+			if actual := slices.Max(ages); actual > scenario.duration+min(scenario.duration/2, 2*maxPollPeriod) {
+				t.Errorf("a stalled release waits for %v", actual)
+			}
+		})
+	}
+}
+
+func TestSlowCollectionDelaysNoOthers(t *testing.T) {
+	const slowLatency = 250 * time.Millisecond
+	for _, slowInterval := range []time.Duration{blockInterval, time.Second} {
+		d, random := newSettledDriver(2), rand.New(rand.NewPCG(1, 1))
+		ages := d.runFor(3*time.Minute, func(index int) time.Duration {
+			if index == 0 && d.now.UnixNano()%int64(slowInterval) == 0 {
+				return slowLatency - time.Duration(random.IntN(100))*time.Millisecond
+			}
+			return usualLatency
+		})
+		if ages[1] > 2*usualLatency || ages[0] > 2*slowLatency {
+			t.Errorf("slowInterval %v: the releases of the slow and the other collection wait for %v", slowInterval, ages)
+		}
+	}
+}
+
+func TestOneStallDoesNotMultiplyTheDelay(t *testing.T) {
+	for _, collectionCount := range []int{1, 21, 450} {
+		for _, duration := range []time.Duration{50 * time.Millisecond, time.Second, 15 * time.Second} {
+			d := newSettledDriver(collectionCount)
+			before := d.GetDelay(0)
+			d.runFor(duration+2*maxPollPeriod, d.stallFor(duration, collectionCount, usualLatency))
+			if after := slices.Max(d.runFor(time.Second, useLatency(usualLatency))); after > 2*before+2*Resolution {
+				t.Errorf("after %d collections have stalled for %v, a release waits for %v. The delay was %v", collectionCount, duration, after, before)
 			}
 		}
 	}
 }
 
-func TestDelayRecoversWithinTenSeconds(t *testing.T) {
-	const latency = 10 * time.Millisecond
-	for _, disturbedLatency := range []time.Duration{100 * time.Millisecond, time.Second} {
-		d := newDriver()
-		d.releaseBlocksFor(time.Minute, smallBlock, latency)
-		d.releaseBlocksFor(10*time.Second, smallBlock, disturbedLatency)
-		last := d.releaseBlocksFor(10*time.Second, smallBlock, latency)
-		if age := last.SendAt.Sub(last.AcceptedAt); age > 2*latency {
-			t.Errorf("10 s after a latency of %v, a release still waits for %v", disturbedLatency, age)
+// Many collections pay more for a hundredfold latency, and the filter then reviews its delays less often.
+func TestDelayRecoversWithinSeconds(t *testing.T) {
+	for collectionCount, recoveryTime := range map[int]time.Duration{1: 10 * time.Second, 21: 12 * time.Second, 450: 15 * time.Second} {
+		for _, disturbedLatency := range []time.Duration{100 * time.Millisecond, time.Second} {
+			d, random := newSettledDriver(collectionCount), rand.New(rand.NewPCG(1, 1))
+			ages := d.runFor(10*time.Second, func(int) time.Duration {
+				return disturbedLatency - time.Duration(random.Int64N(int64(disturbedLatency/4)))
+			})
+			d.runFor(recoveryTime-time.Second, useLatency(usualLatency))
+			if after := slices.Max(d.runFor(time.Second, useLatency(usualLatency))); after > 2*usualLatency || slices.Max(ages) > 2*disturbedLatency {
+				t.Errorf("%d collections: at a latency of %v a release waits for %v, and %v later for %v",
+					collectionCount, disturbedLatency, slices.Max(ages), recoveryTime, after)
+			}
 		}
 	}
 }
 
 func TestIdleTimeRemovesDelay(t *testing.T) {
-	d := newDriver()
-	d.releaseBlocksFor(time.Minute, smallBlock, 100*time.Millisecond)
-	d.now = d.now.Add(10 * time.Minute)
-	if delay := d.releaseBlock(smallBlock, 0).Delay; delay > 4*time.Millisecond {
-		t.Errorf("after ten idle minutes, the delay is %v", delay)
+	d := newDriver(1)
+	d.runFor(time.Minute, useLatency(100*time.Millisecond))
+	d.runTicksFor(10 * time.Minute)
+	if age := d.runFor(blockInterval, useLatency(0))[0]; age > minDelay {
+		t.Errorf("after ten idle minutes, a release waits for %v", age)
 	}
 }
 
-func TestSlowScansBarelyDelaySmallWrites(t *testing.T) {
-	d := newDriver()
-	scan := d.releaseBlocksFor(time.Minute, Block{TransactionCount: 1, ReservedBytes: 2 << 20}, 60*time.Millisecond)
-	if write := d.releaseBlock(Block{Collection: 1, TransactionCount: 1}, 0); write.Delay > scan.Delay/8 {
-		t.Errorf("the delay of a small write is %v, and that of a scan %v", write.Delay, scan.Delay)
+func (d *driver) runTicksFor(duration time.Duration) {
+	for range duration / Resolution {
+		d.runTick()
 	}
 }
 
-func TestStalledCollectionDoesNotHoldOthers(t *testing.T) {
-	d := newDriver()
-	expected := d.releaseBlocksFor(time.Minute, smallBlock, 10*time.Millisecond)
-	d.releaseBlock(Block{Collection: 1}, 30*time.Second)
-	if actual := d.releaseBlock(smallBlock, 0); actual.SendAt.Sub(actual.AcceptedAt) > 2*expected.Delay {
-		t.Errorf("a release waits for %v, and the delay was %v", actual.SendAt.Sub(actual.AcceptedAt), expected.Delay)
-	}
-}
-
-// The executors complete 20,000 transactions per second, and the orderers admit 30,000 while the backlog is under 250 ms.
-func TestOverloadCausesFewMissesAndKeepsThroughput(t *testing.T) {
-	const warmUpCount, blockCount, serviceTime = 3000, 12000, 50 * time.Microsecond
-	d, last := newDriver(), Departure{}
-	var backlog, busyTime time.Duration
-	missCount := 0
-	for index := range warmUpCount + blockCount {
-		block := smallBlock
-		if last.SendAt.Sub(last.AcceptedAt) < 250*time.Millisecond {
-			block.TransactionCount = 300
-		}
-		service := time.Duration(block.TransactionCount) * serviceTime
-		backlog = max(backlog-blockInterval, 0) + service
-		if last = d.releaseBlock(block, backlog+5*time.Millisecond); index >= warmUpCount {
-			busyTime, missCount = busyTime+service, missCount+min(last.MissCount, 1)
+// The latencies are so irregular that the filter cannot pay for its misses until the delay covers them all.
+func TestEmptyBucketLengthensTheDelayInsteadOfStoppingReleases(t *testing.T) {
+	const maxLatency = 100 * time.Millisecond
+	for _, collectionCount := range []int{1, 21, 450} {
+		d, random := newSettledDriver(collectionCount), rand.New(rand.NewPCG(1, 1))
+		d.bucket.balance = 0
+		getLatency := func(int) time.Duration { return time.Duration(random.Int64N(int64(maxLatency))) }
+		d.runFor(time.Minute, getLatency)
+		if age := slices.Max(d.runFor(time.Minute, getLatency)); age > 2*maxLatency {
+			t.Errorf("%d collections: a minute after the bucket was empty, a release waits for %v", collectionCount, age)
 		}
 	}
-	const duration = blockCount * blockInterval
-	if missCount > int(duration.Seconds()) || busyTime < duration*9/10 {
-		t.Errorf("in %v, %d releases were late and the executors were busy for %v", duration, missCount, busyTime)
+}
+
+// The orderers admit blocks while the unanswered ones need under 800 ms of the executors' time.
+func TestOverloadKeepsExecutorsBusy(t *testing.T) {
+	const duration, window, serviceTime = 5 * time.Minute, 800 * time.Millisecond, 8 * time.Millisecond
+	for _, collectionCount := range []int{1, 21} {
+		d, random := newSettledDriver(collectionCount), rand.New(rand.NewPCG(1, 1))
+		unansweredCount, freeAt, busyTime := 0, d.now, time.Duration(0)
+		d.runTicksFor(time.Second)
+		d.onSend = func(int, time.Duration, bool) { unansweredCount-- }
+		for range duration / Resolution {
+			if unansweredCount < int(window/serviceTime) {
+				work, backlog := serviceTime/2+time.Duration(random.Int64N(int64(serviceTime))), d.backlogs[random.IntN(collectionCount)]
+				freeAt = d.now.Add(max(freeAt.Sub(d.now), 0) + work)
+				backlog.releases = append(backlog.releases, testRelease{acceptedAt: d.now, latency: freeAt.Sub(d.now) + usualLatency})
+				unansweredCount, busyTime = unansweredCount+1, busyTime+work
+			}
+			d.runTick()
+		}
+		if busyTime < duration*9/10 {
+			t.Errorf("%d collections: in %v, the executors were busy for %v", collectionCount, duration, busyTime)
+		}
 	}
 }
 
 func TestLateReleaseHasFewPermittedTimes(t *testing.T) {
-	d, sendTimes := newDriver(), map[time.Time]bool{}
-	deadline := d.releaseBlocksFor(time.Minute, smallBlock, 16*time.Millisecond).Deadline
-	for latency := deadline.Delay; latency < time.Second; latency += time.Millisecond {
-		certifiedAt := deadline.AcceptedAt.Add(latency)
-		sendAt := d.PlanDeparture(deadline, Departure{}, certifiedAt).SendAt
-		if wait := sendAt.Sub(certifiedAt); wait < 0 || wait > latency*3/8 {
-			t.Fatalf("a release that is certified after %v waits for %v", latency, wait)
+	sendAges := map[time.Duration]bool{}
+	for latency := 20 * time.Millisecond; latency < time.Second; latency += 3 * time.Millisecond {
+		d := newDriver(1)
+		d.delays.shared.value, d.backlogs[0].releases = 16*time.Millisecond, []testRelease{{acceptedAt: d.now, latency: latency}}
+		d.onSend = func(_ int, age time.Duration, _ bool) {
+			if sendAges[age] = true; age > latency*3/2 {
+				t.Errorf("a release that is certified after %v leaves after %v", latency, age)
+			}
 		}
-		sendTimes[sendAt] = true
+		d.runTicksFor(2 * time.Second)
 	}
-	if len(sendTimes) > 26 {
-		t.Errorf("the first second has %d permitted times", len(sendTimes))
+	if len(sendAges) < 2 || len(sendAges) > 26 {
+		t.Errorf("the first second has %d permitted times", len(sendAges))
 	}
 }
 
-// With an honest executor down, the faulty one can delay releases past the largest delay.
-func TestDelaysPastLimitCauseFewMisses(t *testing.T) {
-	const warmUpCount, blockCount = 12000, 12000
-	d, random, last, missCount := newDriver(), rand.New(rand.NewPCG(1, 1)), Departure{}, 0
-	for index := range warmUpCount + blockCount {
-		block := smallBlock
-		if last.SendAt.Sub(last.AcceptedAt) < 250*time.Millisecond || index < warmUpCount/2 {
-			block.TransactionCount = 300
-		}
-		last = d.releaseBlock(block, time.Duration(random.IntN(2))*400*time.Millisecond)
-		if index >= warmUpCount {
-			missCount += min(last.MissCount, 1)
+func TestReleaseLeavesAlthoughEveryTickIsLate(t *testing.T) {
+	for _, lateness := range []time.Duration{Resolution, 3900 * time.Microsecond, 11 * time.Millisecond} {
+		d := newDriver(1)
+		backlog, limit := d.backlogs[0], d.now.Add(initialDelay+2*lateness+recoveryTime+Resolution)
+		for backlog.releases = []testRelease{{acceptedAt: d.now}}; len(backlog.releases) > 0; {
+			dueAt := d.PlanDecision(backlog, d.now)
+			if d.now = dueAt.Add(lateness); d.now.After(limit) {
+				t.Fatalf("lateness %v: the release still waits after %v", lateness, d.now.Sub(backlog.releases[0].acceptedAt))
+			}
+			d.SendDueReleases([]Backlog{backlog}, dueAt, d.now)
 		}
 	}
-	if duration := blockCount * blockInterval; missCount > int(duration.Seconds()) {
-		t.Errorf("in %v, %d releases were late", duration, missCount)
+}
+
+// A forward step of the clock makes a tick seem late by that step.
+func TestCorrectedClockLeavesNoLongPause(t *testing.T) {
+	for _, step := range []time.Duration{time.Second, time.Hour} {
+		d := newDriver(1)
+		d.SendDueReleases(nil, d.now, d.now.Add(step))
+		if age := d.runFor(2*blockInterval, useLatency(0))[0]; age > initialDelay {
+			t.Errorf("step %v: a release waits for %v after the clock was corrected", step, age)
+		}
 	}
 }

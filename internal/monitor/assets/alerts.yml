@@ -48,12 +48,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} finds the {{ $labels.kind }} of {{ $labels.peer }} abnormal. It is slow, or uses the timing channel."
-      - alert: CordonTimingChannelOverBudget
-        expr: rate(cordon_timing_channel_bits_total[15m]) > 1.5 * last_over_time(cordon_timing_channel_budget[15m])
-        for: 15m
+      - alert: CordonTimingBudgetExhausted
+        expr: last_over_time(cordon_timing_channel_balance[30s]) < 40 * last_over_time(cordon_timing_channel_budget[30s])
+        for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The release times of {{ $labels.node }} can carry {{ $value }} bit/s. Its cluster is overloaded, or an executor uses the timing channel."
+          summary: "{{ $labels.node }} has spent its timing budget, and delays replies. Its cluster is overloaded, or an executor uses the timing channel."
       - alert: CordonLinkDown
         expr: count by(peer) (last_over_time(cordon_peer_down[30s])) > 0
         for: 5m

@@ -75,6 +75,7 @@ func (s snapshot) Collect(metrics chan<- prometheus.Metric) {
 	sink.addAnomalies(s.status.ObservedPeers, s.status.Anomalies)
 	if channel := s.status.TimingChannel; channel != nil {
 		sink.addCounter("timing_channel_bits", "The information that a filter's late releases can have carried.", channel.BitCount, nil)
+		sink.addGauge("timing_channel_balance", "The bits that the filter may still spend at once.", channel.BalanceBits, nil)
 		sink.addGauge("timing_channel_budget", "The filter's part of the budget, in bits per second.", channel.BudgetBitsPerSecond, nil)
 	}
 	for _, collection := range s.status.Collections {

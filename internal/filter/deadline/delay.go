@@ -1,0 +1,111 @@
+package deadline
+
+import (
+	"math"
+	"time"
+)
+
+// These constants affect only the latency, and never the limit. journal/release-limit.md has their measurements.
+const (
+	minDelay = Resolution
+	// A release that is later than maxDelay indicates an outage, which no delay should cover.
+	maxDelay = 4 * time.Second
+
+	// Each bit that a late release costs adds stepPerBit to the logarithm of a delay, and stepPerGap
+	// times the gap: the logarithm of the release's age over the delay, up to maxGap.
+	stepPerBit, stepPerGap, maxGap = 0.0025, 0.012, 1.4
+	// With an empty bucket, the step is this many times larger.
+	shortageStepFactor = 30
+	// A late release counts as at least minMissBits, because misses become cheap once all releases are late.
+	minMissBits = 6
+	// A round consists of the blocks that were in flight at one increase. One stall makes all of them late,
+	// so they count as at most maxRoundBits together. If the next round is far too late as well, the load has changed.
+	maxRoundBits, maxSustainedRoundBits = 32, 256
+
+	// A review lowers a delay only to reviewMargin times the slowest certification of the last two periods, or to
+	// onePeriodMargin times that of the last one. Smaller margins would mistake a quiet moment for a lower load.
+	reviewMargin, onePeriodMargin = 1.7, 5
+	// recoveryMargin replaces reviewMargin for recoveryDuration after a review has lowered the delay.
+	recoveryMargin, recoveryDuration = 1.05, 3 * time.Second
+	// The first step is small, because executors may be idle only on account of the delay. Each success multiplies the step.
+	firstReviewStep, reviewStepGrowth = 0.2, 3
+	minReviewInterval                 = 125 * time.Millisecond
+)
+
+// delay is the time from the acceptance of a block to its deadline. Late releases raise it, and earned bits and reviews lower it.
+type delay struct {
+	value time.Duration
+
+	roundStartedAt     time.Time
+	remainingRoundBits float64
+
+	// reviewAt is zero until a punctual release starts a review period.
+	reviewAt, recoveringUntil time.Time
+	// reviewStep is what the next review would subtract from the logarithm of value.
+	reviewStep float64
+	// slowestAge is the longest time to a certification in this period. It is secret, like previousSlowestAge.
+	slowestAge, previousSlowestAge time.Duration
+}
+
+func (d *delay) computeScaled(logFactor float64) time.Duration {
+	return time.Duration(min(max(float64(d.value)*math.Exp(logFactor), float64(minDelay)), float64(maxDelay)))
+}
+
+// noteLateRelease raises the delay toward the age of a release that a poll at polledAt found certified, after answers
+// that cost bitCount. Only a shortage of bits, from 0 to 1, takes it beyond that age.
+func (d *delay) noteLateRelease(acceptedAt, polledAt time.Time, bitCount, shortage float64) {
+	age := polledAt.Sub(acceptedAt)
+	if sinceRound := acceptedAt.Sub(d.roundStartedAt); sinceRound > 0 {
+		isSustained := d.remainingRoundBits == 0 && sinceRound < age && age > 2*d.value
+		if d.roundStartedAt, d.remainingRoundBits = polledAt, maxRoundBits; isSustained {
+			d.remainingRoundBits = maxSustainedRoundBits
+		}
+	}
+	bitCount = min(max(bitCount, minMissBits), d.remainingRoundBits)
+	d.remainingRoundBits -= bitCount
+	gap := math.Log(float64(max(age, d.value)) / float64(d.value))
+	step := (stepPerBit + stepPerGap*min(gap, maxGap)) * (1 + shortageStepFactor*shortage)
+	d.value = d.computeScaled(min(step*bitCount, gap+shortage/4))
+	d.reviewAt, d.recoveringUntil, d.slowestAge = time.Time{}, time.Time{}, age
+}
+
+// double raises the delay without knowing by how much a release is late.
+func (d *delay) double() {
+	d.value, d.reviewAt, d.recoveringUntil, d.slowestAge = d.computeScaled(math.Ln2), time.Time{}, time.Time{}, d.value
+}
+
+// notePunctualRelease takes the secret time from a block's acceptance to its certification.
+// It starts a review period of the given length, unless one is running.
+func (d *delay) notePunctualRelease(age time.Duration, now time.Time, period time.Duration) {
+	if d.reviewAt.IsZero() {
+		d.reviewAt, d.reviewStep = now.Add(period), firstReviewStep
+		d.previousSlowestAge, d.slowestAge = d.slowestAge, 0
+	}
+	d.slowestAge = max(d.slowestAge, age)
+}
+
+// lowerIfTooLong runs the review that is due at now, if there is one. It must follow notePunctualRelease.
+func (d *delay) lowerIfTooLong(now time.Time, isLastRow bool, bits *bucket, canLower *predictor) {
+	if now.Before(d.reviewAt) || d.value == minDelay {
+		return
+	}
+	lowered, margin := d.computeScaled(-d.reviewStep), reviewMargin
+	if now.Before(d.recoveringUntil) {
+		margin = recoveryMargin
+	}
+	sufficient := min(margin*float64(max(d.slowestAge, d.previousSlowestAge)), onePeriodMargin*float64(d.slowestAge))
+	// The effect of the first step on the executors' queue shows only after the whole delay. Other rows just follow the last one.
+	interval := lowered / 4
+	if isLastRow && !now.Before(d.recoveringUntil) {
+		interval = lowered * 3 / 2
+	}
+	d.reviewAt = now.Add(max(minReviewInterval, interval))
+	switch {
+	case bits.reveal(canLower, float64(lowered) >= sufficient):
+		d.value, d.reviewStep, d.recoveringUntil = lowered, reviewStepGrowth*d.reviewStep, now.Add(recoveryDuration)
+	case d.reviewStep > firstReviewStep:
+		d.reviewStep = max(d.reviewStep/reviewStepGrowth, firstReviewStep)
+	default:
+		d.reviewAt = time.Time{}
+	}
+}

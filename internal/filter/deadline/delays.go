@@ -1,0 +1,117 @@
+package deadline
+
+import "time"
+
+const (
+	// initialDelay is that of fast machines without a network.
+	initialDelay = 4 * time.Millisecond
+	// With a full bucket, each earned bit subtracts maxDescentPerBit from the logarithm of every delay. That is 2.5 times
+	// what a typical spent bit adds, so the filter spends its surplus, and the balance settles at about 60%.
+	maxDescentPerBit = 0.0125
+	// descentPeriod is the shortest time between two such steps.
+	descentPeriod = 50 * time.Millisecond
+
+	// The delays of the last row smooth the certification times of the other rows, whose reviews can thus be shorter.
+	lastRowReviewPeriod, outerRowReviewPeriod = time.Second, 500 * time.Millisecond
+	// With an empty bucket, a period is this many times longer. A faulty neighbor
+	// could otherwise keep it empty by alternating between early and late copies.
+	shortageReviewFactor = 2
+
+	// A release is far too late at farFactor times the shared delay, plus farMargin. It then raises that delay only if,
+	// while it waited, the other collections missed over one deadline for every metPerMissedDeadline that they met.
+	farFactor, farMargin = 1.5, 8 * time.Millisecond
+	metPerMissedDeadline = 8
+)
+
+// delayTable holds the delays of one filter. A collection uses the longer of its own and the shared one.
+//
+// Stalls of the machines raise the shared delay, so that a collection with few blocks need not pay to learn about them.
+// A collection that is much slower than the others raises only its own.
+type delayTable struct {
+	shared delay
+	// own is by collection.
+	own                         []delay
+	isLastRow                   bool
+	canLowerShared, canLowerOwn predictor
+	descendedAt                 time.Time
+}
+
+// deadlineCounts counts the answers at deadlines.
+type deadlineCounts struct{ metCount, missedCount int }
+
+// lateRelease is the first release that a poll has sent.
+type lateRelease struct {
+	collectionIndex      int
+	acceptedAt, polledAt time.Time
+	// bitCount is the price of the answers about its collection since the last progress.
+	bitCount float64
+	// otherDeadlines are those of the other collections since its collection became late.
+	otherDeadlines deadlineCounts
+}
+
+func newDelayTable(innerRowCount, collectionCount int) delayTable {
+	t := delayTable{own: make([]delay, collectionCount), isLastRow: innerRowCount == 0}
+	t.shared.value = initialDelay + time.Duration(innerRowCount)*Resolution
+	return t
+}
+
+func (t *delayTable) getDelay(collectionIndex int) time.Duration {
+	return max(t.shared.value, t.own[collectionIndex].value)
+}
+
+// lowerForEarnedBits lowers all delays, the faster the fuller the bucket is.
+func (t *delayTable) lowerForEarnedBits(now time.Time, bits *bucket) {
+	elapsed := now.Sub(t.descendedAt)
+	if elapsed < descentPeriod {
+		return
+	}
+	logFactor := -maxDescentPerBit * bits.getSurplus() * bits.bitsPerSecond * elapsed.Seconds()
+	t.shared.value, t.descendedAt = t.shared.computeScaled(logFactor), now
+	for index := range t.own {
+		if own := &t.own[index]; own.value > minDelay {
+			own.value = own.computeScaled(logFactor)
+		}
+	}
+}
+
+// forgetTimes keeps only the values of the delays.
+func (t *delayTable) forgetTimes(now time.Time) {
+	t.shared, t.descendedAt = delay{value: t.shared.value}, now
+	for index, each := range t.own {
+		t.own[index] = delay{value: each.value}
+	}
+}
+
+// notePunctualRelease takes the secret time from a block's acceptance to its certification, and runs the reviews that are due.
+func (t *delayTable) notePunctualRelease(collectionIndex int, age time.Duration, now time.Time, bits *bucket) {
+	period := outerRowReviewPeriod
+	if t.isLastRow {
+		period = lastRowReviewPeriod
+	}
+	period = time.Duration(float64(period) * (1 + shortageReviewFactor*bits.getShortage()))
+	if own := &t.own[collectionIndex]; own.value > t.shared.value {
+		own.notePunctualRelease(age, now, period)
+		own.lowerIfTooLong(now, t.isLastRow, bits, &t.canLowerOwn)
+		age = 0 // This collection does not rely on the shared delay.
+	}
+	t.shared.notePunctualRelease(age, now, period)
+	t.shared.lowerIfTooLong(now, t.isLastRow, bits, &t.canLowerShared)
+}
+
+// noteLateRelease raises the shared delay, the collection's own, or both. An outage raises neither.
+func (t *delayTable) noteLateRelease(late lateRelease, shortage float64) {
+	age, own := late.polledAt.Sub(late.acceptedAt), &t.own[late.collectionIndex]
+	if age > maxDelay {
+		return
+	}
+	isWidespread := late.otherDeadlines.missedCount*metPerMissedDeadline > late.otherDeadlines.metCount
+	isFarTooLate := float64(age-farMargin) > farFactor*float64(t.shared.value)
+	if isWidespread || own.value <= t.shared.value && !isFarTooLate {
+		t.shared.noteLateRelease(late.acceptedAt, late.polledAt, late.bitCount, shortage)
+		if own.value <= t.shared.value {
+			return
+		}
+	}
+	own.value = max(own.value, t.shared.value)
+	own.noteLateRelease(late.acceptedAt, late.polledAt, late.bitCount, shortage)
+}

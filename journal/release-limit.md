@@ -1,0 +1,70 @@
+# A hard limit on the timing channel
+
+## The problem
+
+The [budget of v0.4.0](release-budget.md) was an average that a controller aimed at. Nothing stopped a release once the budget was spent, and its meter
+counted the collections that resumed together as 1 bit each. At 35dbc484, over 300 s or more after a warm-up of 5 minutes:
+
+| Sender | Budget, bit/s | v0.4.0 | Now |
+|---|---|---|---|
+| Without noise, one filter, 8 collections, a slow executor of 240 ms | 5 | 26 | 4.0 |
+| The same with an executor down | 5 | 224 | 4.9 |
+| Queueing model, 16 collections of 10 blocks/s, an executor down, one release in 50 delayed by 400 ms | 10 | 14.9 | 4.3 |
+
+[The guarantees](../docs/internals/guarantees.md#the-timing-channel) have the new limit and its proof, and [the firewall](../docs/internals/firewall.md#timing) the rules.
+
+## Two designs with a token bucket
+
+Both pay −log2(p) for each symbol that depends on the inner side, and stop at an empty bucket.
+
+- **A gate** makes one decision for all collections: pass everything that is due, or hold everything. One stall is then one symbol. A stalled collection holds
+  the others for 250 ms before it gets a lane of its own, a rival can observe those holds, and freeing k of n collections costs k log2(n) bits.
+- **Independent questions** ask about each collection at its own deadline. An adaptive run-length code makes the later misses of one stall cheap, but the pattern of
+  which collections a stall has hit is real information, and is paid for.
+
+We compared them in a temporary model of four companies with four shards and 21 collections, whose stalls were fitted to 352 noisy virtual machines.
+It is not in the repository, and neither is the gate. Cells are the firewall's p50 / p99 in ms, from one seed. Parentheses have the bit/s that the median row counted.
+
+| Load | Seconds | v0.4.0 | Gate | Independent |
+|---|---|---|---|---|
+| 40,000 tx/s | 0 to 30 | 76 / 155 (31) | 73 / 106 (23) | 76 / 105 (37) |
+| | 150 to 250 | 84 / 181 (13.5) | 77 / 115 (10.6) | 84 / 135 (9.9) |
+| Single-shard only | 0 to 30 | 25 / 75 (22) | 26 / 74 (15) | 21 / 70 (27) |
+| | 150 to 250 | 26 / 75 (10.7) | 26 / 78 (10.9) | 25 / 77 (10.1) |
+| A node of each tier killed | 0 to 30 | 178 / 246 (31) | 147 / 342 (19) | 158 / 305 (24) |
+| | 150 to 250 | 176 / 250 (12.3, at worst 26) | 171 / 326 (5.7) | 191 / 297 (5.6) |
+| 200,000 tx/s | 0 to 30 | 174 / 250 (38) | 164 / 270 (29) | 157 / 253 (40) |
+| | 150 to 250 | 176 / 302 (16.6) | 186 / 301 (10.0) | 200 / 299 (9.8) |
+
+**Independence costs 3 to 7 ms of the median at 40,000 tx/s, and up to 20 under faults.** We chose it because a partner's outage must delay no other collection.
+Where v0.4.0 is faster, it exceeds its budget. None of this has run on separate machines yet.
+
+In the queueing model of `experiments/timingchannel`, the median with one transaction per block at 1, 5, 20 and 50 blocks/s went from 17.0, 18.9, 21.3 and 22.9 ms to 17.3, 18.1, 20.8 and 22.5.
+
+## What failed, and what each rule gains
+
+| First attempt | Result | Rule now |
+|---|---|---|
+| The delay rises by a fixed step per bit, with a limit per stall | Going from idle to the peak cost 900 to 1,200 bits, the whole bucket | The step grows with the gap between the delay and the release's age: about 500 bits |
+| No response to a low balance | An empty bucket never recovered. Polls waited for seconds, their releases then looked like outages, and the delay stayed too short | A poll counts at its due time, and the step grows up to 30 times below 30% |
+| Only polls raise the delay | With 450 collections and an empty bucket, new misses took every bit, and releases waited for 2 minutes | Below 60 bits, each miss doubles the delay |
+| One limit for every round | A latency of 1 s took seven rounds to learn | The second of two far-too-late rounds may count 8 times as much |
+| Delays fall only with earned bits | The median was 299 ms, 10 s after an overload | Paid reviews: 84 ms |
+| Reviews with a margin of 1.25 | Quiet seconds triggered them. The bucket fell to 30%, and the steady p99 rose from 133 to 214 ms | 1.7, and 1.05 only after a review has succeeded |
+| A review lowers the delay at once | Not built. Under overload the executors are idle *because* of the delay, and each crash of it would cost a new ascent | Steps of 0.2, 0.6 and 1.8 in the logarithm |
+| A poll sends the largest half, quarter or eighth of the due releases that is certified | Checkpoints waited for further polls, and a burst of large values took 1.37 s instead of 0.93 | Three more steps of bisection: 0.94 s |
+| Misses count by their price alone | When every release is late, misses are free, and the delay hid nothing after 20 blocks | A miss counts as at least 6 bits |
+
+- A predictor that knows whether another collection is late gained 1 ms, which is noise. Polls at half of the age, instead of a quarter, gained 1 ms too. At the whole age, they added 9 ms to the p99.
+- The regression on a block's sizes is gone. A collection with slow scans now has a long delay for its small writes too, but other collections no longer do.
+- The periodic ticks every 4 ms are gone. The filter now derives every tick from the blocks, so any late tick can start a pause.
+- v0.4.0 had three further choices that it did not count: whether a covered release was certified when its timer fired, which requested bodies had arrived, and which of several
+  late releases lacked a body. The first is now decided from public state, and the others are paid for.
+
+## What remains
+
+- The limit takes the filter's own timers as given. The flood benchmark needs two idle cores for each node, and has not been repeated with this policy.
+- A hundredfold rise of the latency in 450 collections empties the bucket. Releases then wait twice the latency, and the delay is normal 13 s after the cause has ended.
+- On real processes, the latency was normal 6 to 8 s after the backlog of an overload had drained, against about 2 s with the virtual queue.
+- A lasting overload of 16 collections keeps the bucket near 25%, and completes 79 to 88% of the executors' rate, depending on small changes of the rules. The model's credit window does not grow with the delay, as the orderers' does.
+- A collection's due releases leave together at a deadline, so one that is certified can wait for a poll because of its successor.
