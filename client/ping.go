@@ -15,8 +15,8 @@ const (
 	// pings are a small part of any client's traffic. While an answer is late, overduePingInterval suffices.
 	minPingInterval     = 2 * scanInterval
 	overduePingInterval = 8 * scanInterval
-	// slowMargin is how much later than the f+1 fastest orderers one must answer to be avoided.
-	slowMargin = 15 * time.Millisecond
+	// An orderer is avoided if it answers half as late again as the f+1 fastest, by a margin within these limits.
+	minSlowMargin, maxSlowMargin = 4 * time.Millisecond, 15 * time.Millisecond
 	// silenceTimeout is how long an orderer that owes an answer may send nothing.
 	silenceTimeout = 150 * time.Millisecond
 	// silentConnectionTimeout is the silence after which the connection is replaced. TCP
@@ -25,7 +25,7 @@ const (
 	// A delay estimate moves by these fractions of its error. It falls slowly,
 	// so that an orderer which stalls repeatedly is avoided between its stalls too.
 	delayIncreaseDivisor = 2
-	delayDecreaseDivisor = 32
+	delayDecreaseDivisor = 24
 	// maxDelaySample bounds the time for which one stall is remembered to about 100 rounds.
 	maxDelaySample = 500 * time.Millisecond
 )
@@ -147,12 +147,16 @@ func (c *cluster) compareOrderers(now time.Time) {
 	}
 	slices.Sort(measured)
 	for index, l := range c.links {
-		if len(measured) > c.faultBound && delays[index] > measured[c.faultBound]+slowMargin {
+		if len(measured) > c.faultBound && delays[index] > addSlowMargin(measured[c.faultBound]) {
 			slow |= l.bit
 		}
 	}
 	c.pings.slow.Store(uint32(slow))
 	c.pings.silent.Store(uint32(silent))
+}
+
+func addSlowMargin(reference time.Duration) time.Duration {
+	return reference + min(max(reference/2, minSlowMargin), maxSlowMargin)
 }
 
 // pingOrderers starts a round if one is due.

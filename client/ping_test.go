@@ -145,3 +145,17 @@ func TestSilentConnectionsAreReplaced(t *testing.T) {
 		requireStatus(t, submitAsync(ctx, c.client, increment), StatusApplied)
 	})
 }
+
+// A transaction passes its origin's event loop several times, so stalls of a few milliseconds add up.
+func TestOrdererWithShortStallsIsAvoided(t *testing.T) {
+	runSimulated(t, func(t *testing.T, c *simulatedCluster) {
+		startedAt := time.Now()
+		c.getDelay = func(ordererIndex int) time.Duration {
+			return [4]time.Duration{max(13*time.Millisecond-time.Since(startedAt)%(17*time.Millisecond), 0)}[ordererIndex]
+		}
+		c.runLoad(t, 3*time.Second)
+		if _, counts := c.runLoad(t, 2*time.Second); counts[0] > 0 {
+			t.Errorf("the orderers got %v submissions, expected none at the first", counts)
+		}
+	})
+}
