@@ -2,15 +2,12 @@ package stalls
 
 import (
 	"fmt"
-	"maps"
-	"strings"
 	"testing"
 	"time"
 
 	"pinegate.example/cordon/internal/bench/workload"
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/sim/simnet"
@@ -72,7 +69,28 @@ func newOrdererCPU(slowdown time.Duration) simnet.CPU {
 	return simnet.CPU{EventCost: slowdown * 40 * time.Microsecond, SendCost: slowdown * 80 * time.Microsecond, WorkFactor: float64(slowdown)}
 }
 
-func runStragglers(b *testing.B, seed uint64, slowDown func(*simnet.Host)) {
+// BenchmarkUnequalMachines takes 60% of the time of a quarter of the orderers, among them the private collection's leader, and 5% of the others'.
+func BenchmarkUnequalMachines(b *testing.B) {
+	for seed := range uint64(4) {
+		b.Run(fmt.Sprint("unequal-seed", seed), func(b *testing.B) {
+			w, orderers := startOrderers(b, seed)
+			leader := consensus.NewCommittee(w.Parameters, w.FindCollection("a")).GetLeader(1)
+			for _, n := range orderers {
+				stalledShare := 0.05
+				if w.Random.IntN(4) == 0 || n.ID == leader {
+					stalledShare, w.AvoidedOrderers = 0.6, append(w.AvoidedOrderers, n.ID)
+				}
+				n.Host.SetCPU(newOrdererCPU(1))
+				n.Host.StallRandomly(time.Millisecond, 14*time.Millisecond, stalledShare)
+			}
+			runClasses(b, w, 8*time.Second)
+			measurePhase(b, w, "settled")
+		})
+	}
+}
+
+// startOrderers returns a ready world and its orderers.
+func startOrderers(b *testing.B, seed uint64) (*sim.World, []*sim.Node) {
 	topology := sim.NewTopology(4, 1, 0, 0, allCompanies, "a+b", "a")
 	topology.CheckpointBytes = ledger.DefaultCheckpointBytes
 	w, err := sim.NewWorld(seed, topology, sim.Options{})
@@ -80,9 +98,12 @@ func runStragglers(b *testing.B, seed uint64, slowDown func(*simnet.Host)) {
 	w.Network.DefaultConditions = simnet.Conditions{MinDelay: time.Millisecond, MaxDelay: 1500 * time.Microsecond}
 	w.Start()
 	require.NoError(b, w.AwaitConvergence())
-	private := w.FindCollection("a")
-	leaderIndex := consensus.NewCommittee(w.Parameters, private).GetLeader(1).Index()
-	orderers := w.ListNodes(func(n *sim.Node) bool { return n.ID.Role() == ledger.RoleOrderer })
+	return w, w.ListNodes(func(n *sim.Node) bool { return n.ID.Role() == ledger.RoleOrderer })
+}
+
+func runStragglers(b *testing.B, seed uint64, slowDown func(*simnet.Host)) {
+	w, orderers := startOrderers(b, seed)
+	leaderIndex := consensus.NewCommittee(w.Parameters, w.FindCollection("a")).GetLeader(1).Index()
 	isStraggler := func(n *sim.Node) bool {
 		return slowDown != nil && n.ID.Index() == (leaderIndex+1)%w.Parameters.OrdererCount()
 	}
@@ -94,42 +115,30 @@ func runStragglers(b *testing.B, seed uint64, slowDown func(*simnet.Host)) {
 			w.AvoidedOrderers = append(w.AvoidedOrderers, n.ID)
 		}
 	}
-	var orderingTime time.Duration
-	orderingCount, companyMessageCount, messageCounts := 0, 0, map[string]int{}
-	w.Network.OnLatency = func(_ *simnet.Host, stage node.Stage, latency time.Duration) {
-		if stage == node.StageOrdering {
-			orderingTime, orderingCount = orderingTime+latency, orderingCount+1
-		}
-	}
-	w.SendObservers = append(w.SendObservers, func(from, to ledger.NodeID, message *wire.Message) {
-		if from.Role() == ledger.RoleOrderer && from.Cluster().Company == 1 {
-			companyMessageCount++
-		}
-		for direction, id := range map[string]ledger.NodeID{"sent": from, "received": to} {
-			if id.Role() == ledger.RoleOrderer && id.Cluster() == private.Committee[0] && id.Index() == (leaderIndex+1)%w.Parameters.OrdererCount() {
-				messageCounts[direction+" "+strings.TrimPrefix(fmt.Sprintf("%T", message.Body), "*wire.Message_")]++
-			}
-		}
-	})
 	runClasses(b, w, 2*time.Second)
-	for _, phase := range []string{"before", "kill", "killed"} {
-		for _, n := range orderers {
-			if phase == "kill" && n.ID.Index() == leaderIndex {
-				n.Crash(sim.KillProcess)
-			} else if phase == "kill" && isStraggler(n) {
-				slowDown(n.Host)
-			}
+	measurePhase(b, w, "before")
+	for _, n := range orderers {
+		if n.ID.Index() == leaderIndex {
+			n.Crash(sim.KillProcess)
+		} else if isStraggler(n) {
+			slowDown(n.Host)
 		}
-		orderingTime, orderingCount, companyMessageCount = 0, 0, 0
-		clear(messageCounts)
-		const duration = 4 * time.Second
-		line := ""
-		for index, transactions := range runClasses(b, w, duration) {
-			report := w.MeasureLatency(transactions)
-			line += fmt.Sprintf("%s %d / %d, ", loadClasses[index].name, report.Median.Milliseconds(), report.P99.Milliseconds())
-		}
-		maps.DeleteFunc(messageCounts, func(_ string, count int) bool { return count < 100 })
-		b.Logf("%-6s %smean ordering %d us, %d messages\nmessages of the seat's straggler: %v",
-			phase, line, (orderingTime / time.Duration(orderingCount)).Microseconds(), companyMessageCount, messageCounts)
 	}
+	measurePhase(b, w, "kill")
+	measurePhase(b, w, "killed")
+}
+
+// measurePhase logs the median and the p99 of each class, in ms.
+func measurePhase(b *testing.B, w *sim.World, phase string) {
+	messageCount, line := 0, ""
+	w.SendObservers = []func(from, to ledger.NodeID, message *wire.Message){func(from, _ ledger.NodeID, _ *wire.Message) {
+		if from.Role() == ledger.RoleOrderer && from.Cluster().Company == 1 {
+			messageCount++
+		}
+	}}
+	for index, transactions := range runClasses(b, w, 4*time.Second) {
+		report := w.MeasureLatency(transactions)
+		line += fmt.Sprintf("%s %d / %d, ", loadClasses[index].name, report.Median.Milliseconds(), report.P99.Milliseconds())
+	}
+	b.Logf("%-7s %s%d messages of the company's orderers, %d leader changes so far", phase, line, messageCount, w.Counters["event/leader change"])
 }

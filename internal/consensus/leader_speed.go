@@ -102,7 +102,8 @@ func (r *Replica) isLeaderOutlier() bool {
 	if followsOutlier && s.toleratedExcess == 0 {
 		s.toleratedExcess = 2*excess + leadingMargin
 	}
-	if s.toleratedExcess > 0 && excess <= s.toleratedExcess+r.Speeds.GetRoundTrip() {
+	// The tolerance expires, since the cause may have been the machine after all.
+	if s.toleratedExcess > 0 && timing.GetRemaining(maxTermDuration, s.termStartedAt, now) > 0 && excess <= s.toleratedExcess+r.Speeds.GetRoundTrip() {
 		return false
 	}
 	s.outlierTerm, s.outlierAt = r.rules.Term, now

@@ -28,12 +28,16 @@ const (
 // Its reference is the slowest connected peer that remains without the faultBound slowest ones. At most faultBound connected
 // peers are therefore above it, and a faulty peer cannot bring it below every honest peer's round trip. While a peer is
 // disconnected, a quorum needs the slowest of the others, which should then neither lead nor relay.
+//
+// Two peers with few cores hide each other from that reference, so the jitter is compared with the best peer's.
+// It must also exceed this node's own, so that a faulty peer gains nothing by answering promptly.
 type SpeedTable struct {
 	faultBound int
 	peers      []*peerSpeed
 	reference  time.Duration
 	// quorumRoundTrip is the reference over all peers, connected or not.
 	quorumRoundTrip time.Duration
+	ownJitter       jitterMeter
 }
 
 type peerSpeed struct {
@@ -41,6 +45,7 @@ type peerSpeed struct {
 	roundTrips *timing.MedianWindow
 	// stalls has a bit for each of the last 64 rounds, which is set if the peer alone was late.
 	stalls uint64
+	jitter jitterMeter
 	// remainingRoundCount is positive while the peer is slow.
 	remainingRoundCount int
 }
@@ -54,6 +59,9 @@ func NewSpeedTable(peers []ledger.NodeID, faultBound int) *SpeedTable {
 	return t
 }
 
+// AddOwnLateness records, once per round, by how much a timer of this node was late.
+func (t *SpeedTable) AddOwnLateness(lateness time.Duration) { t.ownJitter.addSample(lateness) }
+
 // AddRound records one round trip for every peer. There must be more than faultBound peers.
 func (t *SpeedTable) AddRound(getRoundTrip func(peer ledger.NodeID) time.Duration, isDisconnected func(peer ledger.NodeID) bool) {
 	compared := slices.DeleteFunc(slices.Clone(t.peers), func(peer *peerSpeed) bool { return isDisconnected(peer.id) })
@@ -63,6 +71,7 @@ func (t *SpeedTable) AddRound(getRoundTrip func(peer ledger.NodeID) time.Duratio
 	roundReference := findReference(compared, t.faultBound, func(peer *peerSpeed) time.Duration { return getRoundTrip(peer.id) })
 	for _, peer := range t.peers {
 		peer.roundTrips.AddSample(getRoundTrip(peer.id))
+		peer.jitter.addSample(getRoundTrip(peer.id))
 		peer.stalls <<= 1
 		if getRoundTrip(peer.id)-roundReference > getMaxExcess(roundReference) {
 			peer.stalls |= 1
@@ -72,11 +81,19 @@ func (t *SpeedTable) AddRound(getRoundTrip func(peer ledger.NodeID) time.Duratio
 	t.quorumRoundTrip = findReference(t.peers, t.faultBound, (*peerSpeed).getMedian)
 	maxExcess := getMaxExcess(t.reference)
 	stallLimit := max(minStallCount, stallFactor*findReference(compared, t.faultBound, (*peerSpeed).countStalls))
+	lowestJitter := maxJitterSample
+	for _, peer := range compared {
+		// A peer that never answers has a constant round trip.
+		if peer.getMedian()-t.reference <= maxExcess {
+			lowestJitter = min(lowestJitter, peer.jitter.computeMean())
+		}
+	}
 	for _, peer := range t.peers {
+		hasHighJitter := peer.jitter.computeMean() > slowFactor*max(lowestJitter, t.ownJitter.computeMean())+jitterMargin
 		excess, isSlow := peer.roundTrips.GetMedian()-t.reference, peer.remainingRoundCount > 0
 		switch {
 		case !peer.roundTrips.IsFull():
-		case excess > maxExcess, isSlow && excess > maxExcess/2, peer.countStalls() >= stallLimit:
+		case excess > maxExcess, isSlow && excess > maxExcess/2, peer.countStalls() >= stallLimit, hasHighJitter:
 			peer.remainingRoundCount = recoveryRoundCount
 		case isSlow:
 			peer.remainingRoundCount--

@@ -2,6 +2,7 @@ package peers
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,6 +17,9 @@ func TestSpeedTableMarksOnlyLastingOutliers(t *testing.T) {
 		expectedSlow []ledger.NodeID
 	}
 	normal, late := phase{20, [3]time.Duration{2, 2, 2}, nil}, phase{5, [3]time.Duration{42, 2, 2}, []ledger.NodeID{0}}
+	stallTwo := func(count int) []phase {
+		return slices.Repeat([]phase{{2, late.roundTripsMs, nil}, {1, [3]time.Duration{2, 42, 2}, nil}, {5, normal.roundTripsMs, nil}}, count)
+	}
 	for name, phases := range map[string][]phase{
 		"a short stall":            {normal, {4, [3]time.Duration{100, 2, 2}, nil}},
 		"too few samples":          {{8, late.roundTripsMs, nil}},
@@ -26,15 +30,17 @@ func TestSpeedTableMarksOnlyLastingOutliers(t *testing.T) {
 		"an excess that shrank":    {normal, late, {50, [3]time.Duration{10, 2, 2}, late.expectedSlow}},
 		"frequent stalls of one": append(slices.Repeat([]phase{{1, late.roundTripsMs, nil}, {5, normal.roundTripsMs, nil}}, 7),
 			phase{1, late.roundTripsMs, late.expectedSlow}),
-		"frequent stalls of two": slices.Repeat([]phase{
-			{2, late.roundTripsMs, nil}, {1, [3]time.Duration{2, 42, 2}, nil}, {5, normal.roundTripsMs, nil},
-		}, 20),
+		"frequent stalls of two":                   append(stallTwo(8), phase{1, late.roundTripsMs, []ledger.NodeID{0, 1}}),
+		"frequent stalls of two, and of this node": stallTwo(20),
 		"a recovery": {normal, late, {20, normal.roundTripsMs, late.expectedSlow}, {5, normal.roundTripsMs, nil}},
 	} {
 		ids := []ledger.NodeID{0, 1, 2}
 		table := NewSpeedTable(ids, 1)
 		for index, p := range phases {
 			for range p.roundCount {
+				if strings.HasSuffix(name, "this node") {
+					table.AddOwnLateness(p.roundTripsMs[1] * time.Millisecond)
+				}
 				table.AddRound(func(peer ledger.NodeID) time.Duration { return p.roundTripsMs[peer] * time.Millisecond }, func(peer ledger.NodeID) bool {
 					return p.roundTripsMs[peer] == disconnectedMs
 				})

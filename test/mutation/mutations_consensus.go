@@ -42,6 +42,7 @@ func init() {
 		{"Speed: joining takes f+1 complaints", complaintsPath, "> r.committee.faults", ">= r.committee.faults"},
 		{"Speed: joined complaints are of this term", complaintsPath, "complaint.term == r.rules.Term && ", ""},
 		{"Speed: the reference is no faster than an honest peer", "internal/peers/speed.go", "len(values)-1-faultBound", "0"},
+		{"Speed: the jitter exceeds the own one", "internal/peers/speed.go", "max(lowestJitter, t.ownJitter.computeMean())", "lowestJitter"},
 		{"Speed: an answer has the round's nonce", "internal/orderer/speed/prober.go", " && ping.Nonce == p.nonce", ""},
 		{"Speed: a node that is not ready does not answer", "internal/orderer/speed/prober.go", " && p.IsReady()", ""},
 		{"Speed: avoiding a relay takes f+1 reports", "internal/orderer/speed/reports.go", "reporterCount >", "reporterCount >="},

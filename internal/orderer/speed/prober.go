@@ -75,6 +75,7 @@ func (p *Prober) startRound() {
 }
 
 func (p *Prober) finishRound() {
+	p.Table.AddOwnLateness(p.env.Now().Sub(p.startedAt) - p.period)
 	p.Table.AddRound(func(peer ledger.NodeID) time.Duration { return p.roundTrips[peer] }, p.env.IsLinkDown)
 	p.remainingRoundCount--
 	if p.remainingRoundCount > 0 {

@@ -289,3 +289,33 @@ func TestSlowLeaderIsReplacedWhilePeerIsDown(t *testing.T) {
 		s.requireTerm(collection, 3)
 	})
 }
+
+// With a second such orderer in its cluster, the leader is no outlier.
+func TestLeastStalledOrdererLeads(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newSpeedTopology(1, "a"), func(s *scenario) {
+		collection := s.FindCollection("a")
+		s.startOnVirtualMachines()
+		for term := range uint64(2) {
+			defer s.GetNode(s.getLeader(collection, term+1)).Host.StallRandomly(time.Millisecond, 20*time.Millisecond, 0.6)()
+		}
+		s.runDenseLoad(collection, 8*time.Second)
+		s.requireTerm(collection, 3)
+		s.runDenseLoad(collection, 2*adaptationPeriod)
+		s.requireTerm(collection, 3)
+	})
+}
+
+// One orderer never stalls, as a faulty one could pretend. No other is better than the leader.
+func TestOneFastOrdererUnseatsNoLeaderAmongEquals(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newSpeedTopology(1, "a"), func(s *scenario) {
+		collection := s.FindCollection("a")
+		s.startOnVirtualMachines()
+		for term := range uint64(3) {
+			defer s.GetNode(s.getLeader(collection, term+1)).Host.StallRandomly(time.Millisecond, 20*time.Millisecond, 0.25)()
+		}
+		s.runDenseLoad(collection, 20*time.Second)
+		s.requireTerm(collection, 1)
+	})
+}
