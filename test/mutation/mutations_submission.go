@@ -30,7 +30,7 @@ var submissionMutations = []mutation{
 	{"Decoding: packed elements count", "internal/wire/field_count.go", "count += elementCount - 1", "count += 0 * elementCount"},
 	disable("Decoding: no unterminated element", "internal/wire/field_count.go", "!isTerminated"),
 	{"SDK: a renewed request stays in the window", "client/route.go", "t.enterWindow(renewed, now)\n\tt.queue.renewed = append(t.queue.renewed, renewed)", "heap.Push(&t.queue.waiting, renewed)"},
-	{"SDK: f+1 orderers set the reference delay", "client/ping.go", "measured[c.faultBound]+slowMargin", "measured[0]+slowMargin"},
+	{"SDK: f+1 orderers set the reference delay", "client/ping.go", "addSlowMargin(measured[c.faultBound])", "addSlowMargin(measured[0])"},
 }
 
 func init() { mutations = append(mutations, submissionMutations...) }
