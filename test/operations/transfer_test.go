@@ -29,11 +29,22 @@ func shipLot(t *testing.T, d *harness.Deployment) (maker, supplier *client.Clien
 }
 
 func TestMessageToClosedCollectionIsRefunded(t *testing.T) {
+	checkRefundAfterClosure(t, "the collection is closed", "", "maker", "supplier")
+}
+
+func TestMessageToCollectionThatItsSignerLeftIsRefunded(t *testing.T) {
+	checkRefundAfterClosure(t, "the channel's signer has left the destination", "--alone", "maker")
+}
+
+// checkRefundAfterClosure ships a lot, closes its destination with closeFlags as each of companies, and checks the refund.
+func checkRefundAfterClosure(t *testing.T, expectedReason, closeFlags string, companies ...string) {
 	c := startConsortium(t, twoCompanies)
 	c.load.FinishAndCheck()
 	maker, _, receipt := shipLot(t, c.Deployment)
-	c.runAs("maker", "collection close --collection maker+supplier --alone")
-	c.updateNodes("maker")
+	for _, company := range companies {
+		c.runAs(company, "collection close --collection maker+supplier %s", closeFlags)
+	}
+	c.updateNodes(companies...)
 	harness.WaitUntil(t, func() error {
 		write, err := maker.Submit(t.Context(), client.Transaction{Collection: "maker+supplier", Operations: []client.Operation{client.Add("count", 1)}})
 		if err == nil && write.Reason != client.ReasonCollectionClosed {
@@ -42,8 +53,8 @@ func TestMessageToClosedCollectionIsRefunded(t *testing.T) {
 		return err
 	})
 	for range 2 {
-		if message := require.Value(maker.DeliverMessages(t.Context(), receipt))[0]; message.Status != client.MessageRejected || !strings.Contains(message.Reason, "closed") {
-			t.Errorf("got %+v, expected a rejection by the closed collection", message)
+		if message := require.Value(maker.DeliverMessages(t.Context(), receipt))[0]; message.Status != client.MessageRejected || message.Reason != expectedReason {
+			t.Errorf("got %+v, expected a rejection with the reason %q", message, expectedReason)
 		}
 	}
 	for collection, expected := range map[string]bool{"maker": true, "maker+supplier": false} {
