@@ -37,7 +37,12 @@ func (f *Files) Load(ctx context.Context, c *client.Client, options LoadOptions)
 	if err != nil {
 		return LoadReport{}, err
 	}
-	defer func() { _ = spool.Close() }()
+	defer func() {
+		_ = spool.Close()
+		for _, log := range f.keyLogs.Range {
+			_ = log.(*keyLog).file.Close()
+		}
+	}()
 	if options.OnRead == nil {
 		options.OnRead = func(int, bool) {}
 	}

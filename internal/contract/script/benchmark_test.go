@@ -41,3 +41,25 @@ def run(ctx, args):
 func (r *integerRecords) SendMessage(int, Key, []byte) SentEvent { return SentEvent{} }
 
 func (r *integerRecords) BindDiscoveredKey(Key, int) (int, error) { return 0, ErrKeyNotListed }
+
+// BenchmarkLoop has the operators, conversions and iteration of a typical validation.
+func BenchmarkLoop(b *testing.B) {
+	program := compileProgram(b, `
+def run_keys(args): return []
+def run(ctx, args):
+    lines = []
+    for index in range(2):
+        gtin, check = "0950600013%d" % (4000 + index), 0
+        for position, digit in enumerate(gtin.elems()):
+            check += int(digit) * (3 if position % 2 == 0 else 1)
+        lines.append({"gtin": gtin, "check": check % 10, "quantity": 1, "price": 1})
+    return lines
+`)
+	call := newCall("null")
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, _, failure := program.Run(call, &Budget{Steps: MaxSteps}); failure != nil {
+			b.Fatal(failure)
+		}
+	}
+}

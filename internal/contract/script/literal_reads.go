@@ -8,7 +8,7 @@ import (
 	"go.starlark.net/syntax"
 )
 
-// LiteralRead is a call of read whose collection is a string literal.
+// LiteralRead is a call of read or read_under whose collection is a string literal.
 type LiteralRead struct{ Position, Collection string }
 
 // ListLiteralReads takes a source that compiles.
@@ -23,7 +23,7 @@ func ListLiteralReads(fileName string, source []byte) (reads []LiteralRead) {
 			return true
 		}
 		callee, _ := call.Fn.(*syntax.Ident)
-		if callee == nil || callee.Name != "read" || callee.Binding.(*resolve.Binding).Scope != resolve.Predeclared {
+		if callee == nil || callee.Name != "read" && callee.Name != "read_under" || callee.Binding.(*resolve.Binding).Scope != resolve.Predeclared {
 			return true
 		}
 		argument := call.Args[1]
