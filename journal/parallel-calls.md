@@ -12,3 +12,9 @@ revocations, write budgets, upgrades and the order of writes all stay in the ser
 - A dependency graph of the whole section, in which a call starts once its predecessors end. It must predict what the serial pass does with a result (a repetition, an exhausted write budget),
   and gains only on chains, which are serial anyway. With 100,000 uniform balances, about 0.5% of a window's calls conflict.
 - Precomputing long calls. One client's endless calls would then occupy every core of an executor, instead of one.
+
+**Measurements.** `workloads/orders.json`, with all seven processes on four cores of a busy machine. Parallel calls alone raised the two-line order from 14,486 to 17,589 of 20,000 offered tx/s, in one run each.
+With 20 lines, and the executor on its own cores, three alternating runs completed 2,129 to 2,281 tx/s on one core, and 5,877 to 6,680 on three. Eight cores were not measured.
+
+**What stands in the way of a cheaper call.** In `BenchmarkLoop`, the interpreter's own dispatch, call frames and copies of arguments take about half of the time, because the rewriter turns each operator into a call.
+No function of this package has more than 12%. A large gain needs an evaluator of the syntax tree that reproduces every charge, and every error's position, of the released formats.

@@ -133,6 +133,7 @@ func TestDiscoveredKeysUnderFaults(t *testing.T) {
 		Companies: []string{"a", "b"}, ShardCount: shardCount, SharedCollections: [][]string{{"a", "b"}},
 	}))}
 	t.Run("pallet", c.testPalletFindsItsUnits)
+	t.Run("dependency", c.testDiscoveryInDependency)
 	a, b, version := c.openClient(t, "a", 0), c.openClient(t, "b", 0), 0
 	upgrade := func() {
 		version++
@@ -206,4 +207,29 @@ func (c consortium) testPalletFindsItsUnits(t *testing.T) {
 	permitted := require.Value(server.WithUser(client.User{Name: "ana", Write: []string{"b:pallet/", "b:unit/"}}))
 	requireEqual(t, submitOperations(t, permitted, "b", "return", ship).Reason, client.ReasonContractRefused)
 	requireUnauthorized(t, require.Value(server.WithUser(client.User{Name: "ana", Write: []string{"b:pallet/"}})), "return", ship)
+}
+
+const pricingSource = `
+def price_keys(order): return [read("order/" + order), write("total/" + order), read_under("price/", "a+b")]
+def price_discover(records, order):
+    keys = ["price/" + product for product in records.get_json("order/" + order)]
+    return [read(key, "a+b") for key, value in zip(keys, records.get_many(keys, "a+b")) if value != None]
+def price(ctx, order):
+    total = sum([ctx.get_json("price/" + product, "a+b") or 0 for product in ctx.get_json("order/" + order)])
+    ctx.put_json("total/" + order, total)
+    return total
+`
+
+// The discovery function omits the absent price, which the client then finds by running the call.
+func (c consortium) testDiscoveryInDependency(t *testing.T) {
+	owner, price := c.openClient(t, "b", 0), client.Call("pricing", "price", "1")
+	approveContract(t, owner, "b", "pricing", pricingSource)
+	priced := submitOperations(t, owner, shared, "", client.Put("price/x", []byte("5")), client.Put("price/y", []byte("7")))
+	submitOperations(t, owner, "b", "", client.Put("order/1", []byte(`["x","y","absent"]`)), client.Put("price/x", []byte("100")))
+	requireEqual(t, describeEvaluation(owner.Evaluate(newContext(t), client.EvaluationQuery{Collection: "b"}, price)), "v1 12 total/1=12/true")
+	pricer := harness.OpenClient(t, c.issueProfile(t, "pricer"))
+	require.NoError(t, pricer.ObservePosition(shared, priced.ID.Position))
+	receipt := submitOperations(t, pricer, "b", "priced", price)
+	requireEqual(t, fmt.Sprint(describeReceipt(receipt), " after misses: ", receipt.MissCount), "applied 12 after misses: 1")
+	requireUnauthorized(t, harness.OpenClient(t, c.issueProfile(t, "pricer", "--scope", "b")), "priced", price)
 }

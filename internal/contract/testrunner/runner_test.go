@@ -66,3 +66,25 @@ def test_rollback(t):
 		t.Error("a directory without tests is accepted")
 	}
 }
+
+func TestDiscoveryFunctionIsChecked(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.WriteFile("c.star", []byte(`def run_keys(args): return [write("k"), write_under("lot/")]
+def run_discover(records, args): return [write(key) for key, _ in records.scan(args["prefix"], 2)] + [read(key) for key in args["reads"]]
+def run(ctx, args): ctx.delete(args["key"])
+`), 0o600))
+	require.NoError(t, os.WriteFile("c_test.star", []byte(`def test_discovery(t):
+    [t.put("lot/" + name, "") for name in ["c", "b", "a"]]
+    args = {"prefix": "lot/", "reads": [], "key": "lot/c"}
+    t.assert_contains(t.expect_failure("run", args), "run_discover does not return")
+    t.assert_contains(t.expect_failure("run", dict(args, reads = ["lot/c"])), "run_discover does not return")
+    t.assert_contains(t.expect_failure("run", dict(args, reads = ["other"])), "permits no prefix")
+    t.assert_contains(t.expect_failure("run", dict(args, prefix = "l")), "does not permit the prefix")
+    t.call("run", dict(args, key = "lot/b"))
+    t.call("run", args)
+    t.assert_equal([t.get("lot/a"), t.get("lot/b"), t.get("lot/c")], ["", None, None])
+`), 0o600))
+	if results := require.Value(RunTests(t.Context(), "c.star", everyTest)); len(results) != 1 || results[0].Failure != "" {
+		t.Errorf("got %+v", results)
+	}
+}
