@@ -40,6 +40,10 @@ func (w *World) checkWireVersion(from *simnet.Host, to ledger.NodeID, message *w
 	if version == wire.CurrentVersion || !w.isHonest(from.GetID()) {
 		return
 	}
+	// Lanes need format 5, which a company approves only after its upgrade. The sender's last connection to a node may precede that upgrade.
+	if receiver := w.nodesByID[to]; receiver != nil && receiver.wireVersion == wire.CurrentVersion && (message.GetLane() != nil || message.GetBatches().GetInLane()) {
+		return
+	}
 	err := getReleasedSchemas()[version].checkFields(message.ProtoReflect())
 	for _, approval := range message.GetApprovals().GetApprovals() {
 		if change, _ := ledger.ParseChange(approval.Change); change == nil || change.GetFormat().GetWireVersion() > version {

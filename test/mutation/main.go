@@ -36,7 +36,7 @@ var dependentPackages = map[string][]string{
 	"internal/executor/release":   {"internal/executor", "client", "test/users", "internal/sim/scenarios"},
 	"internal/executor/statesync": {"internal/executor"},
 	"internal/storage/files":      {"internal/storage/batchlog"},
-	"internal/orderer/lanes":      {"internal/orderer/mempool"},
+	"internal/lanes":              {"internal/orderer/mempool"},
 	"internal/orderer":            {"internal/sim/scenarios", "internal/sim"},
 	"internal/filter":             {"internal/sim/scenarios"},
 	"internal/keyring":            {"internal/deploy/provision", "internal/deploy/company"},

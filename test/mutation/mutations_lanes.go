@@ -1,7 +1,7 @@
 package main
 
 func init() {
-	const mempool, lanes, consensus = "internal/orderer/mempool/", "internal/orderer/lanes/", "internal/consensus/"
+	const mempool, lanes, consensus = "internal/orderer/mempool/", "internal/lanes/", "internal/consensus/"
 	mutations = append(mutations, []mutation{
 		{"Lanes: 2f+1 reports", lanes + "report_table.go", "> 2*t.parameters.OrdererFaults", "> t.parameters.OrdererFaults"},
 		{"Lanes: equal summaries", lanes + "report_table.go", "case tally.Summary.IsEqual(summary):", "case true:"},

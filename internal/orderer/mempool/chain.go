@@ -2,8 +2,8 @@ package mempool
 
 import (
 	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/lanes"
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/orderer/lanes"
 	"pinegate.example/cordon/internal/wire"
 )
 

@@ -3,9 +3,9 @@ package mempool
 import (
 	"time"
 
+	"pinegate.example/cordon/internal/lanes"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
-	"pinegate.example/cordon/internal/orderer/lanes"
 	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )

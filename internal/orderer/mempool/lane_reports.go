@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/lanes"
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/orderer/lanes"
 	"pinegate.example/cordon/internal/timing"
 	"pinegate.example/cordon/internal/wire"
 )

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/internal/lanes"
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/orderer/lanes"
 	"pinegate.example/cordon/internal/wire"
 )
 
