@@ -19,7 +19,7 @@ const (
 	maxTimeoutDoublings  = 3
 )
 
-// sourceSelector decides which outer neighbors send one collection's batches, and which only their digests.
+// sourceSelector decides which outer neighbors stream one collection's batches. The others send only the digests of a large block.
 //
 // Its decisions are visible from outside. Its only inputs are therefore the outer neighbors' messages and timers.
 type sourceSelector struct {
@@ -70,14 +70,36 @@ func (s *sourceSelector) isSource(neighbor ledger.NodeID) bool {
 }
 
 // noteDelivery counts which source is first. A height past the next one is unverifiable, and does not count.
+// A small block needs no source, but one that lags behind the others is still replaced, since it streams late too.
 func (s *sourceSelector) noteDelivery(from ledger.NodeID, height uint64) {
-	if c := s.candidates[from.Index()]; c.isSource && height > s.scoredHeight && height <= s.getNextHeight() {
+	switch c := s.candidates[from.Index()]; {
+	case height <= s.scoredHeight || height > s.getNextHeight():
+	case c.isSource:
 		s.scoredHeight = height
 		c.firstCount++
+		s.stopMissTimers()
+	default:
+		s.noteMiss(from, height)
 	}
 }
 
-// noteMiss records a delivery that was ahead of the next block, or omitted a batch that the filter lacks.
+// getAwaitedHeight returns the first height at which c's deliveries are evidence of a slow source.
+func (s *sourceSelector) getAwaitedHeight(c *candidate) uint64 {
+	if c.isSource {
+		return s.getNextHeight()
+	}
+	return min(s.getNextHeight(), s.scoredHeight+1)
+}
+
+func (s *sourceSelector) stopMissTimers() {
+	for _, c := range s.candidates {
+		if c.missedHeight < s.getAwaitedHeight(c) {
+			c.missTimer.Stop()
+		}
+	}
+}
+
+// noteMiss records a delivery that was ahead of the next block or of the sources, or omitted a batch that the filter lacks.
 func (s *sourceSelector) noteMiss(from ledger.NodeID, height uint64) {
 	c := s.candidates[from.Index()]
 	c.missedHeight = height
@@ -95,7 +117,7 @@ func (s *sourceSelector) getMissTimeout(c *candidate) time.Duration {
 }
 
 func (s *sourceSelector) handleMissTimeout(c *candidate) {
-	switch next := s.getNextHeight(); {
+	switch next := s.getAwaitedHeight(c); {
 	case c.missedHeight < next:
 	case c.timedHeight < next:
 		s.noteMiss(c.id, c.missedHeight)
@@ -117,11 +139,7 @@ func (s *sourceSelector) noteProbe() { s.addedCount = 0 }
 
 // noteAcceptedBlock reports whether the block ends a trial, and so removes sources.
 func (s *sourceSelector) noteAcceptedBlock() (endsTrial bool) {
-	for _, c := range s.candidates {
-		if c.missedHeight < s.getNextHeight() {
-			c.missTimer.Stop()
-		}
-	}
+	s.stopMissTimers()
 	s.debtBlocks = max(s.debtBlocks-1, 0)
 	endsTrial = s.remainingTrialBlocks == 1
 	if endsTrial {

@@ -19,7 +19,15 @@ const blockInterval = 20 * time.Millisecond
 
 // newPacedWorld returns a connected cluster with links of 1 ms, whose orderers have committed nothing yet.
 func newPacedWorld(t *testing.T, blockCount int, behaviors map[ledger.NodeID]behavior) *world {
+	return newPacedWorldWithBatches(t, blockCount, smallBatchBytes, behaviors)
+}
+
+// In a paced world, only a source sends a large batch, and every orderer sends a small one.
+const smallBatchBytes, largeBatchBytes = 80, 4 << 10
+
+func newPacedWorldWithBatches(t *testing.T, blockCount, batchBytes int, behaviors map[ledger.NodeID]behavior) *world {
 	spec := newStandardSpec(1)
+	spec.ciphertextBytes = batchBytes
 	spec.suite, spec.checkpointBytes, spec.blockCounts = fastcrypto.NewSuite(), 1<<20, [2]int{blockCount, 0}
 	w := newWorld(t, newFixture(spec), 1, behaviors)
 	w.DefaultConditions, w.MaxJobDelay = simnet.Conditions{MinDelay: time.Millisecond}, 0
@@ -73,9 +81,9 @@ func buildStreamedBatch(log *collectionLog, origin ledger.NodeID, batch []byte) 
 	return &wire.Message{Collection: uint64(log.id), Body: &wire.Message_StreamedBatch{StreamedBatch: streamed}}
 }
 
-func TestRowZeroGetsOneCopyOfEachBatch(t *testing.T) {
+func TestRowZeroGetsOneCopyOfEachLargeBatch(t *testing.T) {
 	const blockCount = 20
-	w := newPacedWorld(t, blockCount, nil)
+	w := newPacedWorldWithBatches(t, blockCount, largeBatchBytes, nil)
 	counts := w.countBatchCopies()
 	for height := 1; height <= blockCount; height++ {
 		w.commitBlock(height)
@@ -96,7 +104,7 @@ func TestRowZeroGetsOneCopyOfEachBatch(t *testing.T) {
 
 func TestStreamedBatchesShareWritesWithDeliveries(t *testing.T) {
 	const blockCount, batchesPerBlock = 50, 6
-	w := newPacedWorld(t, blockCount, nil)
+	w := newPacedWorldWithBatches(t, blockCount, largeBatchBytes, nil)
 	writeTimes, batchCount := map[time.Duration]bool{}, 0
 	w.observeSends(func(from, to ledger.NodeID, message *wire.Message) {
 		if from == testCluster.Filter(1, 0) && to == testCluster.Executor(0) && message.GetAck() == nil {
@@ -138,7 +146,7 @@ func TestExecution01SourceSendsOtherBytesOrNone(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newPacedWorld(t, blockCount, map[ledger.NodeID]behavior{testCluster.Filter(0, 1): sendNothing})
+			w := newPacedWorldWithBatches(t, blockCount, largeBatchBytes, map[ledger.NodeID]behavior{testCluster.Filter(0, 1): sendNothing})
 			source := w.listSources(target)[0]
 			w.behaviors[source], w.wasFaulty[source] = faulty, true
 			executor := w.peers[testCluster.Executor(0)].logs[0]
