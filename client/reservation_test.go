@@ -89,3 +89,20 @@ func TestReplayedReadIsSignedAgainForAnotherOrderer(t *testing.T) {
 		}
 	})
 }
+
+func TestEarlyReadsOfSmallValuesNeedFewSessions(t *testing.T) {
+	for valueBytes, maxSessionCount := range map[int]int{20: 4, 200: 7} {
+		var sizer resultSizer
+		shape, totalBytes := resultShape{unitCount: 1}, 0
+		for index := range 200 {
+			reservedBytes := sizer.chooseReservation(shape)
+			if totalBytes += reservedBytes; index == 0 && reservedBytes < maxInitialBytes {
+				t.Errorf("the first read reserves only %d bytes", reservedBytes)
+			}
+			sizer.recordResult(shape, &wire.Result{Verdict: wire.Verdict_VERDICT_APPLIED, Values: []*wire.Value{{Data: make([]byte, valueBytes)}}})
+		}
+		if totalBytes > maxSessionCount*ledger.BytesPerEncapsulation {
+			t.Errorf("200 reads of %d bytes reserve %d bytes, expected at most %d sessions", valueBytes, totalBytes, maxSessionCount)
+		}
+	}
+}

@@ -30,3 +30,10 @@ Both ran for 8 s per seed, in a copy whose verifier declared 0.6 ms per pairing 
 - The wait for the third share ends 4 ms before the deadline, so it delays no release, and it saves a pairing.
 - A backlog already shares one pairing among all collections, in batches of up to 32. A signature then costs 0.22 to 0.28 ms instead of 0.93, most of it for
   decompressing, hashing and the subgroup check. Waiting only uses up the margin for stalls.
+
+## Sessions of early reads
+
+The nth read of a route reserved at least 96 KiB/n, up to 14 KiB, and every 16 KiB cost each executor a key exchange. The reservation is now divided by one more than the number of small results so far.
+The first 200 reads of 20 bytes reserve 58 kB instead of 423, or 4 sessions instead of 26. The price is one retry if a large value follows small ones.
+
+We did not share the sizes among routes. Every member's orderers see a reservation, so a supplier's reservations in one maker's collection would have shown how often it reads in the other's.
