@@ -11,27 +11,30 @@ import (
 const (
 	// TargetLatency is the time from a delivery to its release at which saturated executors run.
 	TargetLatency = timing.MaxUsualReleaseDelay + 300*time.Millisecond
-	// An unused window halves in unusedHalfLife. After a decrease, a window is not probed for that time.
+	// An unused window halves in unusedHalfLife. For that time after a decrease, the executors count as saturated.
 	unusedHalfLife = 10 * time.Second
-	// probeGain multiplies a window that may be too small for a latency between TargetLatency and maxProbedLatency.
-	probeGain        = 1.5
-	maxProbedLatency = 3 * TargetLatency
+	// A window covers a sudden latency of up to maxCoveredLatency at the usual rate. probeGain multiplies one that does not.
+	maxCoveredLatency = 3 * TargetLatency
+	probeGain         = 1.5
+	// usualPeriod is the time over which the usual rate is averaged, so that the start of an overload hardly raises it.
+	usualPeriod = 5 * TargetLatency
 )
 
 // window is how much delivered work may be unanswered. See journal/flow-control.md.
 //
-// It grows to what the executors answer in TargetLatency at their best recent rate. A longer latency alone does not
-// shrink it, since a pure delay needs a larger window. Only a latency that keeps rising does: the executors then answer
-// more slowly than blocks arrive, so a larger window cannot raise their rate. If the latency is long but constant, the
-// window is probed upward, which raises either the rate or the latency.
+// It grows to what the executors answer in TargetLatency at their best recent rate. While they are punctual, it also has
+// room for maxCoveredLatency at their usual rate. A longer latency alone does not shrink it, since a pure delay needs a
+// larger window. Only a latency that keeps rising in a full window does: the executors then answer more slowly than blocks
+// arrive, so a larger window cannot raise their rate. If the latency is long but constant, the window is probed upward,
+// which raises either the rate or the latency.
 type window struct {
 	backlog
 	size, minSize float64
-	// recentWork is the decayed sum of the answered work. At a constant rate, it is the work of one TargetLatency.
-	recentWork               decayingValue
-	updatedAt, releasedAt    time.Time
-	increasedAt, decreasedAt time.Time
-	late                     latePeriods
+	// recentWork and usualWork are decayed sums of the answered work. At a constant rate, they are that of TargetLatency and of usualPeriod.
+	recentWork, usualWork  decayingValue
+	updatedAt, releasedAt  time.Time
+	changedAt, decreasedAt time.Time
+	late                   latePeriods
 }
 
 // latePeriods divides consecutive releases that took over TargetLatency into periods of TargetLatency.
@@ -41,7 +44,10 @@ type latePeriods struct {
 }
 
 func newWindow(minSize float64) window {
-	return window{size: minSize, minSize: minSize, recentWork: decayingValue{halfLife: time.Duration(math.Round(math.Ln2 * float64(TargetLatency)))}}
+	newSum := func(period time.Duration) decayingValue {
+		return decayingValue{halfLife: time.Duration(math.Ln2 * float64(period))}
+	}
+	return window{size: minSize, minSize: minSize, recentWork: newSum(TargetLatency), usualWork: newSum(usualPeriod)}
 }
 
 func (w *window) isUsed() bool { return len(w.owed) > 0 && w.getWork() >= w.size/2 }
@@ -67,18 +73,23 @@ func (w *window) noteDelivered(height uint64, work float64, hasRelease bool, now
 // noteAnswered takes the height of a verified release, and returns the last owed block that it answers.
 func (w *window) noteAnswered(height uint64, now time.Time) (last owedBlock, found bool) {
 	w.getSize(now)
-	previousWork, isUsed := w.answeredWork, w.isUsed()
+	previousWork, isFull := w.answeredWork, w.getWork() >= w.size*7/8
 	if last, found = w.removeThrough(height); found {
 		w.recentWork.addValue(w.answeredWork-previousWork, now)
 		w.size = max(w.size, last.measureRate(now)*TargetLatency.Seconds())
-		w.noteLatency(last.deliveredAt, isUsed, now)
+		w.usualWork.addValue(w.answeredWork-previousWork, now)
+		w.noteLatency(last.deliveredAt, isFull, now)
 		w.releasedAt = now
 	}
 	return last, found
 }
 
-func (w *window) noteLatency(deliveredAt time.Time, isUsed bool, now time.Time) {
+func (w *window) noteLatency(deliveredAt time.Time, isFull bool, now time.Time) {
 	late, latency := &w.late, now.Sub(deliveredAt)
+	wasSaturated := now.Sub(w.decreasedAt).Abs() < unusedHalfLife
+	if latency <= timing.MaxUsualReleaseDelay && !wasSaturated {
+		w.size = max(w.size, w.usualWork.value*maxCoveredLatency.Seconds()/usualPeriod.Seconds())
+	}
 	if latency <= TargetLatency {
 		*late = latePeriods{}
 		return
@@ -90,12 +101,14 @@ func (w *window) noteLatency(deliveredAt time.Time, isUsed bool, now time.Time) 
 	}
 	baseLatency := min(cmp.Or(late.baseLatency, late.latency), late.latency)
 	switch {
+	case !isFull:
 	case late.latency > baseLatency+TargetLatency/4:
-		w.size, w.decreasedAt, baseLatency = max(min(w.size, w.recentWork.value), w.minSize), now, late.latency
-	case late.baseLatency == 0 || late.latency >= maxProbedLatency || now.Sub(w.decreasedAt).Abs() < unusedHalfLife:
-	case isUsed && deliveredAt.Sub(w.increasedAt) > 3*TargetLatency/2:
-		// Every block of this period has found the last increase in effect.
-		w.size, w.increasedAt = probeGain*w.size, now
+		w.size, baseLatency = max(min(w.size, w.recentWork.value), w.minSize), late.latency
+		w.changedAt, w.decreasedAt = now, now
+	case late.baseLatency == 0 || late.latency >= maxCoveredLatency || wasSaturated && late.latency < 3*TargetLatency/2:
+	case deliveredAt.Sub(w.changedAt) > 3*TargetLatency/2:
+		// Every block of this period has found the last change in effect.
+		w.size, w.changedAt = probeGain*w.size, now
 	}
 	*late = latePeriods{baseLatency: baseLatency}
 }

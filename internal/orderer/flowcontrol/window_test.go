@@ -7,7 +7,7 @@ import (
 	"pinegate.example/cordon/internal/timing"
 )
 
-// Each fault starts after 5 s of usualConditions, and leaves the executors enough capacity for the offered load.
+// Each fault starts after 8 s of usualConditions, and leaves the executors enough capacity for the offered load.
 func TestFaultsCostTimeAndNoLoad(t *testing.T) {
 	const millisecond, duration = time.Millisecond, 20 * time.Second
 	for _, test := range []struct {
@@ -16,7 +16,11 @@ func TestFaultsCostTimeAndNoLoad(t *testing.T) {
 		maxP99     time.Duration
 	}{
 		{"usual largest delay", func(c *modelCluster, _ time.Duration) { c.releaseDelay = timing.MaxUsualReleaseDelay }, 600 * millisecond},
-		{"delay of 1.5 s", func(c *modelCluster, _ time.Duration) { c.releaseDelay = 1500 * millisecond }, 4 * time.Second},
+		{"delay of 1.5 s", func(c *modelCluster, _ time.Duration) { c.releaseDelay = 1500 * millisecond }, 1700 * millisecond},
+		{"delay rises to 1.2 s after a failover", func(c *modelCluster, elapsed time.Duration) {
+			c.releaseDelay, c.originCount = min(100*millisecond+elapsed/2, 1200*millisecond), 1
+		}, 1300 * millisecond},
+		{"delay of 2.2 s", func(c *modelCluster, _ time.Duration) { c.releaseDelay = 2200 * millisecond }, 3500 * millisecond},
 		{"ordering takes 1 s at one origin", func(c *modelCluster, _ time.Duration) {
 			c.orderingDelay, c.releaseDelay, c.originCount = time.Second, 400*millisecond, 1
 		}, 2500 * millisecond},
@@ -44,7 +48,7 @@ func TestFaultsCostTimeAndNoLoad(t *testing.T) {
 		}, 750 * millisecond},
 	} {
 		c := newModelCluster()
-		c.runFor(5*time.Second, nil)
+		c.runFor(8*time.Second, nil)
 		result := c.runFor(duration, func(elapsed time.Duration) { test.applyFault(c, elapsed) })
 		t.Logf("%s: %v", test.name, result)
 		if unsentTime := time.Duration(len(c.unsent)*modelCallCount) * time.Second / time.Duration(c.offeredRate); unsentTime > time.Second || result.getLatency(99) > test.maxP99 {
@@ -75,8 +79,9 @@ func TestOverloadKeepsExecutorsBusyAndTheirQueueShort(t *testing.T) {
 		maxFirstQueue time.Duration
 	}{
 		{"three times the capacity", 50_000, 4, maxQueue},
+		{"executors that were 80% busy", 25_000, 4, 5 * TargetLatency},
 		{"at one origin", 50_000, 1, maxQueue},
-		{"transactions become ten times as expensive", 5000, 4, 7 * TargetLatency},
+		{"transactions become ten times as expensive", 5000, 4, 10 * TargetLatency},
 	} {
 		c := newModelCluster()
 		c.runFor(5*time.Second, nil)
@@ -84,7 +89,7 @@ func TestOverloadKeepsExecutorsBusyAndTheirQueueShort(t *testing.T) {
 		first, last := c.runFor(20*time.Second, nil), c.runFor(20*time.Second, nil)
 		t.Logf("%s: %v, and then %v", test.name, first, last)
 		if min(first.completedRate, last.completedRate) < test.capacity*95/100 || first.maxQueue > test.maxFirstQueue ||
-			last.maxQueue > maxProbedLatency || last.rejectionCount > len(last.latencies)/50 {
+			last.maxQueue > maxCoveredLatency || last.rejectionCount > len(last.latencies)/50 {
 			t.Errorf("%s: expected 95%% of %d tx/s, a queue of at most %v, and lasting rejections of at most 2%%", test.name, test.capacity, test.maxFirstQueue)
 		}
 	}
