@@ -87,10 +87,10 @@ func (n *changeNotices) requestNotices(source *collectionState, position uint64)
 	return n.changed, isCovered
 }
 
-// renewRequest reports whether l is connected to an orderer that sends notices.
+// renewRequest reports whether l is connected.
 func (r *changeReport) renewRequest(l *link, source *collectionState, now time.Time) bool {
-	current, hasVersion := l.requestConnection(now).connection.(versionedConnection)
-	if !hasVersion {
+	current := l.requestConnection(now).connection
+	if current == nil {
 		return false
 	}
 	if now.Sub(r.requestedAt) >= noticeRenewalInterval {
@@ -99,11 +99,6 @@ func (r *changeReport) renewRequest(l *link, source *collectionState, now time.T
 		_ = current.SendPaced(&wire.Message{Collection: uint64(source.ID), Body: body}, 0) // A lost request is renewed.
 	}
 	return true
-}
-
-type versionedConnection interface {
-	connection
-	GetWireVersion() wire.ProtocolVersion
 }
 
 // waitForChange waits until the next round of a feed is due. Its last round ended at horizon, and its last change came idleTime ago.

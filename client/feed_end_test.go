@@ -40,9 +40,6 @@ func TestFeedDoesNotCompleteAtLostPosition(t *testing.T) {
 	})
 }
 
-// GetWireVersion lets a feed wait for change notices.
-func (*ledgerConnection) GetWireVersion() wire.ProtocolVersion { return wire.Version4 }
-
 func TestIdleFeedReportsItsLastProgress(t *testing.T) {
 	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
 		const interval = 2 * time.Second

@@ -6,6 +6,8 @@ func init() {
 		disable("Input: ambiguous header", "internal/importer/csv.go", "r.resemblesHeader(cells, cellCount, !r.hasRecord)"),
 		disable("Input: record above the header", "internal/importer/csv.go", "fitsHeader && r.HeaderLine == 0"),
 		disable("Input: unreached position", "internal/contract/execute.go", "e.namesUnreachedPosition(kind.Require)"),
+		disable("Input: scan bound outside the prefix", "client/query.go", `bound != "" && !strings.HasPrefix(bound, prefix)`),
+		{"Input: misspelled declaration", "client/approval.go", "err = program.CheckDeclarations(); err == nil", "err == nil"},
 		disable("Input: footer", "internal/importer/csv_footer.go", "d.rowCount > 0"),
 		disable("Input: null field", "internal/strictjson/decode.go", "!isRaw && decoder.PeekKind() == 'n'"),
 		disable("Input: repeated flag", "cmd/cordon/strict_flags.go", "!isList && v.flag.Changed"),
