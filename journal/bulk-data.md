@@ -7,7 +7,7 @@
 **Decision.** Clients do it all. The importer's readers fill a spool on disk, so that a bad last line or a repeated key writes nothing, also from a pipe. Transactions of 256 records each stay on one shard.
 Each has an idempotency key derived from the load's key and its own records, so a resumed load needs no progress file.
 
-`BenchmarkMillionRecords` in `test/bulk` (two shards, 22 nodes and the client on four cores of a busy machine, values of 100 bytes): `cordon load` took 8.8 s, and one `SubmitAsync` for each record 22.8 s.
+`BenchmarkMillionRecords` in `test/bulk` (two shards, 22 nodes and the client on four cores of a busy machine, values of 100 bytes): in three alternating runs, `cordon load` took 8.8, 28.2 and 12.4 s, and one `SubmitAsync` for each record 22.8, 45.0 and 33.5 s.
 
 **Rejected on paper.** Keys derived from the content alone would resume without a flag. But loading a list A, then B, and then A again within a day would report success and leave B.
 
@@ -29,4 +29,4 @@ Keys named by the file's digest need two passes over the input, and tell everyon
 | 8 | 2.7, 2.5 | 180 |
 | 16 | 2.9, 2.9 | 257 |
 
-Storing it took 1.6 s. A faster read needs a larger query budget, or chunks on all shards, whose writes would then be cross-shard transactions with the state record.
+Storing it took 1.6 s. On a cluster with f=g=h=0, one run stored 1 GiB in 16 s with 288 MB of resident memory, and fetched it in 22 s with 124 MB. A faster read needs a larger query budget, or chunks on all shards, whose writes would then be cross-shard transactions with the state record.
