@@ -95,8 +95,10 @@ type IndexRun struct {
 	// Set if no expired entry was dropped that hid an unexpired version. Version 0.3.0 does not check that, and keeps the
 	// field only in the runs that it does not merge.
 	HidesReplacedVersions bool `protobuf:"varint,14,opt,name=hides_replaced_versions,json=hidesReplacedVersions,proto3" json:"hides_replaced_versions,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Every expiring record in the run is expired from this time on, in seconds. Version 0.4.0 leaves it zero.
+	AllExpiredSeconds uint64 `protobuf:"varint,15,opt,name=all_expired_seconds,json=allExpiredSeconds,proto3" json:"all_expired_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *IndexRun) Reset() {
@@ -192,6 +194,13 @@ func (x *IndexRun) GetHidesReplacedVersions() bool {
 	return false
 }
 
+func (x *IndexRun) GetAllExpiredSeconds() uint64 {
+	if x != nil {
+		return x.AllExpiredSeconds
+	}
+	return 0
+}
+
 var File_cordon_v1_records_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_records_proto_rawDesc = "" +
@@ -199,7 +208,7 @@ const file_cordon_v1_records_proto_rawDesc = "" +
 	"\x17cordon/v1/records.proto\x12\tcordon.v1\"T\n" +
 	"\rIndexManifest\x12'\n" +
 	"\x04runs\x18\x01 \x03(\v2\x13.cordon.v1.IndexRunR\x04runs\x12\x1a\n" +
-	"\bprogress\x18\x02 \x01(\fR\bprogress\"\xd7\x02\n" +
+	"\bprogress\x18\x02 \x01(\fR\bprogress\"\x87\x03\n" +
 	"\bIndexRun\x12#\n" +
 	"\rtable_numbers\x18\x01 \x03(\x04R\ftableNumbers\x12\x17\n" +
 	"\alog_end\x18\x02 \x01(\x03R\x06logEnd\x12!\n" +
@@ -211,7 +220,8 @@ const file_cordon_v1_records_proto_rawDesc = "" +
 	"baseHeight\x12&\n" +
 	"\x0fmin_kept_offset\x18\f \x01(\x03R\rminKeptOffset\x12,\n" +
 	"\x12max_omitted_offset\x18\r \x01(\x03R\x10maxOmittedOffset\x126\n" +
-	"\x17hides_replaced_versions\x18\x0e \x01(\bR\x15hidesReplacedVersionsB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\x17hides_replaced_versions\x18\x0e \x01(\bR\x15hidesReplacedVersions\x12.\n" +
+	"\x13all_expired_seconds\x18\x0f \x01(\x04R\x11allExpiredSecondsB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_records_proto_rawDescOnce sync.Once

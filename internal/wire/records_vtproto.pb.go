@@ -100,6 +100,11 @@ func (m *IndexRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllExpiredSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AllExpiredSeconds))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.HidesReplacedVersions {
 		i--
 		if m.HidesReplacedVersions {
@@ -224,6 +229,9 @@ func (m *IndexRun) SizeVT() (n int) {
 	}
 	if m.HidesReplacedVersions {
 		n += 2
+	}
+	if m.AllExpiredSeconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AllExpiredSeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -606,6 +614,25 @@ func (m *IndexRun) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HidesReplacedVersions = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllExpiredSeconds", wireType)
+			}
+			m.AllExpiredSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AllExpiredSeconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1002,6 +1029,25 @@ func (m *IndexRun) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HidesReplacedVersions = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllExpiredSeconds", wireType)
+			}
+			m.AllExpiredSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AllExpiredSeconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -167,6 +167,10 @@ func (l Loader) loadBatch(keys []plan.Key, values []*wire.Value, state Snapshot)
 		space, getRecords := keys[first].Space, l.Store.GetRecords
 		if state.omitsData(keys[first]) {
 			getRecords = l.Store.GetMetadata
+		} else if space == plan.SpaceExpiring {
+			getRecords = func(collection uint64, _ records.Namespace, names [][]byte, position uint64) ([]records.Value, error) {
+				return l.Store.GetUnexpiredRecords(collection, names, position, state.logSeconds)
+			}
 		}
 		names, indexes = names[:0], indexes[:0]
 		for index := first; index < len(keys); index++ {

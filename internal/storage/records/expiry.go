@@ -85,6 +85,33 @@ func (r *expiryRule) canDrop(position, expirySeconds uint64) bool {
 	})
 }
 
+// GetUnexpiredRecords is GetRecords in NamespaceExpiring for a caller that treats a record as absent if it is expired at
+// nowSeconds. It needs no filter of a run whose records have all expired, unless it finds the key elsewhere.
+func (s *Store) GetUnexpiredRecords(collection uint64, keys [][]byte, position, nowSeconds uint64) ([]Value, error) {
+	r, err := s.acquireReader(collection)
+	if err != nil {
+		return nil, err
+	}
+	defer r.release()
+	hasMissingHistory := r.view.history.GetGap() != nil && r.view.getBase() == nil
+	if hasMissingHistory || !slices.ContainsFunc(r.view.runs, func(each *run) bool { return each.isExpiredAt(nowSeconds) }) {
+		return r.readValues(NamespaceExpiring, keys, position)
+	}
+	r.skippedExpirySeconds = nowSeconds
+	values, err := r.readValues(NamespaceExpiring, keys, position)
+	// A skipped run may have a newer version, which decides.
+	for index := 0; index < len(values) && err == nil; index++ {
+		if values[index].Exists {
+			values[index], err = s.GetRecord(collection, NamespaceExpiring, keys[index], position)
+		}
+	}
+	return values, err
+}
+
+func (r *run) isExpiredAt(nowSeconds uint64) bool {
+	return r.AllExpiredSeconds != 0 && nowSeconds >= r.AllExpiredSeconds
+}
+
 // dropIfExpired reports whether the run omits entry, and records that in the run's horizon.
 // Reads then return the key's previous version, so that one must be expired too.
 func (b *runBuilder) dropIfExpired(entry *kv.Entry) (isDropped bool, err error) {

@@ -40,3 +40,27 @@ func TestMergesDropOnlyRecordsBeforeTheExpiryHorizon(t *testing.T) {
 		t.Errorf("a time before the horizon got the error %v", err)
 	}
 }
+
+// A claim outlasts the outcome that replaces it, and a state transfer stores the two in either order.
+func TestExpiredRunStillHidesEarlierVersion(t *testing.T) {
+	for _, positions := range [][]uint64{{1, 2}, {2, 1}} {
+		store := NewStore(memorykv.New())
+		for _, position := range positions {
+			require.NoError(t, store.Update(testCollection, func(batch *Batch) {
+				batch.PutWrites(position, []*wire.RecordWrite{
+					{Namespace: uint32(NamespaceExpiring), Key: []byte("both"), Position: position, Data: AppendExpiry(nil, 300-100*position)},
+					{Namespace: uint32(NamespaceExpiring), Key: []byte{byte(position)}, Position: position, Data: AppendExpiry(nil, 300-100*position)},
+				})
+			}))
+			store.findCollection(testCollection).freezeMemtable()
+			finishMaintenance(t, store)
+		}
+		for nowSeconds, expected := range map[uint64][]uint64{100: {2, 1, 2}, 101: {2, 1, 0}, 201: {0, 0, 0}} {
+			for index, value := range require.Value(store.GetUnexpiredRecords(testCollection, [][]byte{[]byte("both"), {1}, {2}}, 2, nowSeconds)) {
+				if value.Position != expected[index] {
+					t.Errorf("order %v: at %d s, key %d has the version %d, expected %d", positions, nowSeconds, index, value.Position, expected[index])
+				}
+			}
+		}
+	}
+}

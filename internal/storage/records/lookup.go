@@ -53,6 +53,8 @@ type reader struct {
 	snapshot   snapshotIterator
 	log        logReader
 	reads      logReadBatch
+	// The reader skips each run for which isExpiredAt holds at skippedExpirySeconds.
+	skippedExpirySeconds uint64
 	// lookups holds up to prefetchCount reusable elements.
 	lookups []*lookup
 }
@@ -71,7 +73,7 @@ func (s *Store) acquireReader(id uint64) (*reader, error) {
 }
 
 func (r *reader) release() {
-	r.collection, r.view, r.reads.log = nil, nil, nil
+	r.collection, r.view, r.reads.log, r.skippedExpirySeconds = nil, nil, nil, 0
 	r.snapshot.Reset(nil)
 	r.log.reset(nil)
 	for _, l := range r.lookups {
@@ -173,6 +175,9 @@ func (r *reader) searchRuns(lookups []*lookup, maxPosition uint64) error {
 	}
 	selected, points := make([]*lookup, 0, prefetchCount), make([]*table.Lookup, 0, prefetchCount)
 	for _, run := range r.view.runsAndGenesis {
+		if run.isExpiredAt(r.skippedExpirySeconds) {
+			continue
+		}
 		selected, points = selected[:0], points[:0]
 		for _, l := range lookups {
 			if run.LogEnd > l.cached.logEnd && !l.stored.hides(run.MaxPosition) {

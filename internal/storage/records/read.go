@@ -41,6 +41,10 @@ func (s *Store) GetRecords(collection uint64, namespace Namespace, keys [][]byte
 		return nil, err
 	}
 	defer r.release()
+	return r.readValues(namespace, keys, position)
+}
+
+func (r *reader) readValues(namespace Namespace, keys [][]byte, position uint64) ([]Value, error) {
 	values := make([]Value, 0, len(keys))
 	var free []byte
 	for batch := range slices.Chunk(keys, prefetchCount) {

@@ -2,6 +2,7 @@ package records
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"pinegate.example/cordon/internal/storage/files"
@@ -139,7 +140,7 @@ func (c *collection) newRunBuilder(source table.Iterator) *runBuilder {
 	return &runBuilder{
 		collection: c, base: base, expiryRule: c.expiryRule.Load(),
 		source: source, next: source.Seek(nil, kv.LatestVersion),
-		result: &run{IndexRun: &wire.IndexRun{BaseHeight: base.GetHeight(), HidesReplacedVersions: true}},
+		result: &run{IndexRun: &wire.IndexRun{BaseHeight: base.GetHeight(), HidesReplacedVersions: true, AllExpiredSeconds: 1}},
 	}
 }
 
@@ -174,6 +175,9 @@ func (b *runBuilder) addEntry(entry *kv.Entry) error {
 	}
 	if isDropped, err := b.dropIfExpired(entry); isDropped || err != nil {
 		return err
+	}
+	if expirySeconds, found := findExpiry(entry); found {
+		b.result.AllExpiredSeconds = max(b.result.AllExpiredSeconds, min(expirySeconds, math.MaxUint64-1)+1)
 	}
 	return b.writeEntry(entry)
 }

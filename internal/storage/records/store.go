@@ -35,11 +35,13 @@ func (l Limits) GetMemoryBytes() int64 {
 	return l.getTotalMemtableBytes() + int64(l.TableCacheBytes+l.VersionCacheBytes*5/4)
 }
 
-// ComputeLimits shrinks the default limits in proportion, to at most memoryBytes. Zero means no bound.
+// ComputeLimits returns limits of at most memoryBytes, or the default ones for zero. Below those, all shrink in
+// proportion. The table cache gets any memory beyond them, since a lookup of a random key needs a filter of every run.
 func ComputeLimits(memoryBytes int64) Limits {
 	limits := DefaultLimits()
 	defaultBytes := limits.GetMemoryBytes()
 	if memoryBytes == 0 || memoryBytes >= defaultBytes {
+		limits.TableCacheBytes += int(max(memoryBytes-defaultBytes, 0))
 		return limits
 	}
 	scale := func(byteCount int) int { return int(int64(byteCount) * memoryBytes / defaultBytes) }
