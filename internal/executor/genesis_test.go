@@ -34,7 +34,7 @@ func TestChunkListOfAnotherShardIsInvalid(t *testing.T) {
 
 func TestGenesisComesFromEveryPeerThatAnswers(t *testing.T) {
 	require.SkipIfShort(t)
-	const minPartCount = 8
+	const minPartCount, minLostPartCount = 8, 2
 	empty, firstPeer, secondPeer := getExecutorID(0, 0), getExecutorID(0, 1), getExecutorID(0, 2)
 	for _, silentPeer := range []ledger.NodeID{empty, firstPeer, secondPeer} {
 		w := newWorld(t, getLargeFixture(), 1, maker)
@@ -50,14 +50,16 @@ func TestGenesisComesFromEveryPeerThatAnswers(t *testing.T) {
 		w.network.FindHost(empty).Restart()
 		w.waitUntilIdle()
 		require.NoError(t, records.NewStore(w.stores[empty]).VerifyGenesis(uint64(w.all.collection.ID)))
-		if min(partCounts[firstPeer], partCounts[secondPeer]) < minPartCount {
-			t.Errorf("with %s silent, the peers sent %v parts, expected at least %d each", silentPeer, partCounts, minPartCount)
+		for _, peer := range []ledger.NodeID{firstPeer, secondPeer} {
+			if partCounts[peer] < minPartCount && (peer != silentPeer || partCounts[peer] < minLostPartCount) {
+				t.Errorf("with %s silent, the peers sent %v parts, expected at least %d each, or %d lost ones", silentPeer, partCounts, minPartCount, minLostPartCount)
+			}
 		}
 	}
 }
 
 func TestServingPeersStaysWithinBudget(t *testing.T) {
-	const maxBytesPerSecond, maxAnswerBytes = 64 << 20, 2 << 20
+	const maxBytesPerSecond, maxAnswerBytes = 256 << 20, 2 << 20
 	for _, jobDelay := range []time.Duration{0, 30 * time.Millisecond} {
 		w := newWorld(t, getLargeFixture(), 1, maker)
 		server, greedyPeer := getExecutorID(0, 0), w.network.FindHost(getExecutorID(0, 1))
@@ -79,11 +81,11 @@ func TestServingPeersStaysWithinBudget(t *testing.T) {
 			w.network.RunFor(time.Millisecond)
 		}
 		allCount, privateCount := answerCounts[uint64(w.all.collection.ID)], answerCounts[uint64(w.private.collection.ID)]
-		// Slow jobs halve the rate. A transfer that became much slower than that might never catch up.
+		// Slow jobs lower the rate, but cause no pause below 64 MiB/s. A slower transfer might never catch up.
 		expectedBytes := maxBytesPerSecond
 		if jobDelay > 0 {
-			// A chunk then takes 31 ms, and the empty answer between two chunks 15 ms.
-			expectedBytes = maxBytesPerSecond / 2 * 31 / (31 + 15)
+			// A chunk of 1 MiB then takes 19 ms on average, and the empty answer between two chunks 15 ms.
+			expectedBytes = 1 << 20 * 1000 / (19 + 15)
 		}
 		if byteCount > expectedBytes+maxAnswerBytes || byteCount < expectedBytes*3/4 {
 			t.Errorf("jobDelay %v: the server sent %d bytes in one second, expected about %d", jobDelay, byteCount, expectedBytes)

@@ -83,6 +83,8 @@ type Config struct {
 	ClusterPeers []ledger.NodeID
 	// FaultBound is the highest number of faulty peers in one cluster.
 	FaultBound int
+	// ServedBytesPerSecond, unless zero, bounds the cost of the responses to one peer at each priority.
+	ServedBytesPerSecond int
 	// IsCongested, if set, reports that the node cannot store more data now. No query is sent meanwhile.
 	IsCongested func() bool
 	// IsExcused, if set, reports that the cause for rejecting a response lies with this node. The peer is then not reported.
@@ -113,7 +115,7 @@ func New(env node.Env, config Config) *Fetcher {
 		config: config, env: env, clock: clock{env: env, lastReading: env.Now()},
 		peerByID: map[ledger.NodeID]*peer{}, linkByCluster: map[ledger.ClusterID]*link{},
 	}
-	f.server, f.timer = newServer(env, &f.clock), env.NewTimer(f.advanceTransfers)
+	f.server, f.timer = newServer(env, &f.clock, config.ServedBytesPerSecond), env.NewTimer(f.advanceTransfers)
 	return f
 }
 

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,8 +12,8 @@ import (
 
 // The limits of what one peer can make a node do.
 const (
-	// maxServedBytesPerSecond bounds the cost of the responses of each priority.
-	maxServedBytesPerSecond = 64 << 20
+	// defaultServedBytesPerSecond is that of Config.ServedBytesPerSecond.
+	defaultServedBytesPerSecond = 64 << 20
 	// maxWaitingBytes bounds the waiting queries. Each counts as its size and queryOverheadBytes.
 	maxWaitingBytes    = 2 << 20
 	queryOverheadBytes = 1 << 10
@@ -72,16 +73,17 @@ type requester struct {
 }
 
 type server struct {
-	env           node.Env
-	clock         *clock
-	requesterByID map[ledger.NodeID]*requester
+	env            node.Env
+	clock          *clock
+	bytesPerSecond int
+	requesterByID  map[ledger.NodeID]*requester
 	// active holds the requesters with a query.
 	active []*requester
 	timer  node.Timer
 }
 
-func newServer(env node.Env, clock *clock) *server {
-	s := &server{env: env, clock: clock, requesterByID: map[ledger.NodeID]*requester{}}
+func newServer(env node.Env, clock *clock, bytesPerSecond int) *server {
+	s := &server{env: env, clock: clock, bytesPerSecond: cmp.Or(bytesPerSecond, defaultServedBytesPerSecond), requesterByID: map[ledger.NodeID]*requester{}}
 	s.timer = env.NewTimer(s.serveRequesters)
 	return s
 }
@@ -202,7 +204,7 @@ func (s *server) buildResponse(r *requester, q *servedQuery) {
 	q.build, r.nextBuildAt[q.priority], r.lastCollections[q.priority] = nil, never, q.collection
 	build(func(response *wire.Message, extraCostBytes int) {
 		costBytes := q.byteCount + response.SizeVT() + extraCostBytes
-		r.nextBuildAt[q.priority] = s.clock.getElapsed() + time.Duration(costBytes)*time.Second/maxServedBytesPerSecond
+		r.nextBuildAt[q.priority] = s.clock.getElapsed() + time.Duration(costBytes)*time.Second/time.Duration(s.bytesPerSecond)
 		if slices.Contains(r.queries, q) {
 			s.sendResponse(r, q, response)
 		}

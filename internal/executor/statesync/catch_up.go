@@ -17,6 +17,9 @@ const (
 	minFailureCount, costPerFailure = 1, 64 << 20
 	// After maxSnapshotAttempts abandoned snapshots in a row, a transfer copies every record instead, or turns to another base.
 	maxSnapshotAttempts = 3
+	// A snapshot above maxCheapSnapshotCost must be minSnapshotSavingFactor times smaller than the records that it stands for.
+	// Those follow anyway, and a peer reads them in sequence, whereas it reads a snapshot's values at random.
+	maxCheapSnapshotCost, minSnapshotSavingFactor = 32 << 20, 4
 	// snapshotRetryDelay lets the stable checkpoint arrive that has replaced an abandoned snapshot.
 	snapshotRetryDelay = 250 * time.Millisecond
 )
@@ -85,6 +88,8 @@ func (r *Replica) continueFromGenesis(c CatchUp, probe *scheduleSink, transfer *
 	}
 	installedHeight := r.scope.getInstalledHeight()
 	isSmaller := c.Stored.Height < r.scope.collection.GetFirstHeight() || c.StoredLogCost+certified.GetCost() < certified.GetLogCost()
+	missingCost, laterCost := r.transferCost.logCost, probe.schedule.GetLogCost()-certified.GetLogCost()
+	isSmaller = isSmaller && !savesTooLittle(certified, missingCost-min(missingCost, laterCost))
 	// The history before a snapshot would follow the steps in the value log, and stay until a base has passed all of them.
 	if certified.GetHeight() <= max(c.Stored.Height, installedHeight) || !isSmaller || r.crossesStep || r.hasExhaustedAttempts() {
 		r.skipSnapshot(c)
@@ -105,6 +110,11 @@ func (r *Replica) continueFromGenesis(c CatchUp, probe *scheduleSink, transfer *
 			r.skipSnapshot(c)
 		}
 	})
+}
+
+// savesTooLittle reports whether certified would delay the records before it, which have replacedCost, by more than it is worth.
+func savesTooLittle(certified *wire.Snapshot, replacedCost uint64) bool {
+	return certified.GetCost() > maxCheapSnapshotCost && minSnapshotSavingFactor*certified.GetCost() > replacedCost
 }
 
 // continueFromBase continues in a collection with a base, before which the peers may have nothing.

@@ -37,3 +37,14 @@ func TestMissingCostCountsWholeBatchesOfFormat1(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyLargeSnapshotMustSaveMostOfTheHistory(t *testing.T) {
+	for _, test := range []struct {
+		cost, replacedCost uint64
+		expected           bool
+	}{{1 << 30, 11 << 27, true}, {1 << 30, 5 << 30, false}, {1 << 20, 11 << 17, false}} {
+		if actual := savesTooLittle(&wire.Snapshot{Cost: test.cost}, test.replacedCost); actual != test.expected {
+			t.Errorf("savesTooLittle of a snapshot of cost %d for records of cost %d is %t", test.cost, test.replacedCost, actual)
+		}
+	}
+}

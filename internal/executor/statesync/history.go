@@ -8,8 +8,8 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// historyPauseFactor limits storing the history to a quarter of a core.
-const historyPauseFactor = 3
+// historyPauseFactor limits storing the history to half of a core.
+const historyPauseFactor = 1
 
 // historyFetcher copies the records before an installed snapshot, while the executor executes later blocks.
 type historyFetcher struct {

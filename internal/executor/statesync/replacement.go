@@ -72,7 +72,8 @@ func (w *replacementWatch) estimateMissingCost(logCost uint64) uint64 {
 // finishProbe takes the certified snapshot of the latest checkpoint, or nil.
 func (w *replacementWatch) finishProbe(certified *wire.Snapshot) {
 	w.probe = nil
-	if certified.GetHeight() <= w.transfer.span.baseHeight || certified.Cost >= w.estimateMissingCost(certified.LogCost) {
+	missingCost := w.estimateMissingCost(certified.GetLogCost())
+	if certified.GetHeight() <= w.transfer.span.baseHeight || certified.Cost >= missingCost || savesTooLittle(certified, missingCost) {
 		w.timer.Reset(replacementCheckPeriod)
 		return
 	}

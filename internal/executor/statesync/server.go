@@ -19,13 +19,14 @@ import (
 const (
 	// The rates count the bytes that are read, and recordCostBytes for each block record. The minimum is
 	// several times the rate at which an executor at its limit writes records, so a transfer catches up.
-	minServedBytesPerSecond, maxServedBytesPerSecond = 32 << 20, 64 << 20
+	minServedBytesPerSecond, maxServedBytesPerSecond = 64 << 20, 256 << 20
 	recordCostBytes                                  = 2 << 10
 	// minAnswerCostBytes bounds the rate of requests that read little or nothing.
 	minAnswerCostBytes = 32 << 10
 	// Within those rates, the server pauses for pauseFactor times as long as its last job took. That
 	// includes the job's wait for a processor, so the server slows down when the node is busy.
-	pauseFactor = 3
+	// One peer sends all pages of block records, whereas all share the chunks, so it uses recordPauseFactor.
+	pauseFactor, recordPauseFactor = 3, 1
 )
 
 // errUnfinished makes the server call an answerFunc again, after the other jobs.
@@ -47,6 +48,7 @@ type answerJob struct {
 	reader      *peerReader
 	buildAnswer answerFunc
 	sendAnswer  func(*wire.ExecutorMessage)
+	pauseFactor time.Duration
 }
 
 // server runs one step of one answer at a time. The fetcher queues the requests, and passes on two of each peer.
@@ -71,10 +73,11 @@ func newServer(env node.Env) *server {
 }
 
 func (s *server) addRequest(reader *peerReader, message *wire.Message) {
-	job, priority := answerJob{reader: reader}, fetch.PriorityCatchUp
+	job, priority := answerJob{reader: reader, pauseFactor: pauseFactor}, fetch.PriorityCatchUp
 	if r := message.GetExecutor().GetRecordRequest(); r != nil {
 		request, storeCost := &wire.RecordRequest{Height: r.Height, Offset: r.Offset, LowestHeight: r.LowestHeight}, reader.measureStoreCost()
 		job.buildAnswer = func() (*wire.ExecutorMessage, int, error) { return reader.loadRecordPage(request, storeCost) }
+		job.pauseFactor = recordPauseFactor
 	} else if r := message.GetExecutor().GetRecentBlocksRequest(); r != nil {
 		firstHeight, blockCount, storedHeight := r.FirstHeight, int(r.BlockCount), reader.replica.storedHeight
 		job.buildAnswer = func() (*wire.ExecutorMessage, int, error) {
@@ -122,16 +125,16 @@ func (s *server) answerNext() {
 			job.sendAnswer(answer)
 		}
 		s.isAnswering = false
-		s.pause.Reset(computePause(max(costBytes, answer.SizeVT(), minAnswerCostBytes), s.env.Now().Sub(start)))
+		s.pause.Reset(job.computePause(max(costBytes, answer.SizeVT(), minAnswerCostBytes), s.env.Now().Sub(start)))
 	})
 }
 
 // computePause returns the pause after a job that took elapsed, which a jump of the clock can make arbitrary.
-func computePause(costBytes int, elapsed time.Duration) time.Duration {
+func (j answerJob) computePause(costBytes int, elapsed time.Duration) time.Duration {
 	minInterval := time.Duration(costBytes) * time.Second / maxServedBytesPerSecond
 	maxInterval := time.Duration(costBytes) * time.Second / minServedBytesPerSecond
 	elapsed = min(max(elapsed, 0), maxInterval)
-	return min(max((1+pauseFactor)*elapsed, minInterval), maxInterval) - elapsed
+	return min(max((1+j.pauseFactor)*elapsed, minInterval), maxInterval) - elapsed
 }
 
 func (p *peerReader) loadRecordPage(request *wire.RecordRequest, storeCost uint64) (_ *wire.ExecutorMessage, costBytes int, _ error) {

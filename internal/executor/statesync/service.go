@@ -36,7 +36,7 @@ func NewService(env node.Env, directory *ledger.Directory, self ledger.NodeID, s
 	peers := slices.Concat(executors[self.Index()+1:], executors[:self.Index()])
 	return &Service{
 		env: env, directory: directory, store: store, server: newServer(env), peers: peers,
-		fetcher:  fetch.New(env, fetch.Config{Self: self, ClusterPeers: peers, FaultBound: len(peers) / 2}),
+		fetcher:  fetch.New(env, fetch.Config{Self: self, ClusterPeers: peers, FaultBound: len(peers) / 2, ServedBytesPerSecond: maxServedBytesPerSecond}),
 		revision: 1, handleRevision: handleRevision,
 	}
 }

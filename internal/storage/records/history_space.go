@@ -13,6 +13,8 @@ const (
 	HistoryReserveName = "history"
 	// bytesPerCost allows for the index and its compactions.
 	bytesPerCost = 2
+	// The reserve allows only for the index of typical records, which adds a cost divided by indexCostDivisor.
+	indexCostDivisor = 4
 	// historyHeadroomBytes is the free space that a growing reserve leaves for the writes until its next update.
 	historyHeadroomBytes = 256 << 20
 )
@@ -59,7 +61,7 @@ func (s *Store) ReserveHistorySpace(missingCost uint64) error {
 		return reserve.Release()
 	}
 	maxBytes := max(reserve.MeasureBytes(), availableBytes-min(availableBytes, historyHeadroomBytes))
-	return reserve.Resize(min(bytesPerCost*missingCost, maxBytes))
+	return reserve.Resize(min(missingCost+missingCost/indexCostDivisor, maxBytes))
 }
 
 // ConvertBytesToCost returns the cost for which HasSpaceForSnapshot requires byteCount.
