@@ -6,6 +6,9 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim/fastcrypto"
+	"pinegate.example/cordon/internal/sim/simnet"
+	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -66,4 +69,39 @@ func TestReplacedSnapshotsDoNotCountAsFailures(t *testing.T) {
 		host.Resume()
 	}
 	w.checkAgainstModel()
+}
+
+func TestRestartedTransferFetchesNoStoredRecordAgain(t *testing.T) {
+	require.SkipIfShort(t)
+	const blockCount, valueCount = 24, 4
+	w := newWorld(t, newFixture(fastcrypto.NewSuite(), 1, 8<<20, 0), 1, maker)
+	for range blockCount {
+		var operations []*wire.Operation
+		for index := range valueCount {
+			operations = append(operations, newPut(formatDocumentKey(index), make([]byte, 200<<10)))
+		}
+		w.executeBlock(w.all, w.all.newRequest(operations...))
+	}
+	w.waitUntilIdle()
+	emptied, pageCount := getExecutorID(0, 0), 0
+	w.network.OnDeliver = func(_, _ *simnet.Host, message *wire.Message) bool {
+		if len(message.GetExecutor().GetRecordPage().GetFragments()) > 0 {
+			pageCount++
+		}
+		return true
+	}
+	countPages := func(interruptedCount int) int {
+		w.stores[emptied], pageCount = memorykv.New(), 0
+		w.network.FindHost(emptied).Restart()
+		if interruptedCount > 0 {
+			w.requireWithin(time.Minute, func() bool { return pageCount >= interruptedCount })
+			w.network.FindHost(emptied).Restart()
+		}
+		w.checkAgainstModel()
+		return pageCount
+	}
+	fullCount := countPages(0)
+	if actual := countPages(fullCount * 3 / 4); fullCount < 12 || actual > fullCount*3/2 {
+		t.Errorf("a transfer of %d pages took %d with a restart after three quarters", fullCount, actual)
+	}
 }

@@ -215,7 +215,10 @@ func (r *Replica) fetchLastRecords(c CatchUp, span recordSpan, baseLogCost uint6
 	}
 	if r.crossesStep {
 		r.fetchSteps(span, sink, finish)
-	} else if transfer := r.fetchRecords(span, sink, nil, finish); r.replaceableLogCost > 0 {
+		return
+	}
+	transfer := r.fetchRecords(span, sink, nil, finish)
+	if transfer.resumesFromStore = true; r.replaceableLogCost > 0 {
 		watch = r.watchForReplacement(c, transfer, baseLogCost)
 		abandon := transfer.abandon
 		transfer.abandon = func() {

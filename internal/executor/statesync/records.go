@@ -11,6 +11,7 @@ import (
 	"pinegate.example/cordon/internal/executor/statedigest"
 	"pinegate.example/cordon/internal/fetch"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/storage/records"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -66,6 +67,8 @@ type recordTransfer struct {
 	sink         RecordSink
 	done         func()
 	verified     chainCursor
+	// resumesFromStore makes the transfer verify the records that an interrupted one has stored, instead of fetching them.
+	resumesFromStore bool
 
 	// If no peer supplies a page and isObsolete returns true, the transfer calls abandon in place of done.
 	isObsolete     func() bool
@@ -195,9 +198,11 @@ func (t *recordTransfer) checkPage(page *wire.RecordPage, offset int) error {
 
 func (t *recordTransfer) storeFirstPage() {
 	page, cursor := t.pages[0], t.verified
-	var isValid bool
+	var isValid, hasUsedStore bool
 	t.runPageJob(func() (err error) {
-		isValid, err = t.storeRecords(&cursor, page.records)
+		if isValid, err = t.storeRecords(&cursor, page.records); isValid && err == nil && t.resumesFromStore {
+			hasUsedStore, err = t.verifyStoredRecords(&cursor)
+		}
 		return err
 	}, func() {
 		t.pages[0] = receivedPage{}
@@ -213,7 +218,13 @@ func (t *recordTransfer) storeFirstPage() {
 			t.request.Cancel()
 			t.requestPage()
 		case cursor.height == t.span.baseHeight:
+			t.request.Cancel()
 			t.done()
+		case hasUsedStore:
+			// An empty page continues in the store.
+			t.pages, t.requestHeight = []receivedPage{{}}, cursor.height
+			t.request.Cancel()
+			t.storeFirstPage()
 		default:
 			if len(t.pages) > 0 {
 				t.storeFirstPage()
@@ -244,6 +255,24 @@ func (t *recordTransfer) storeRecords(cursor *chainCursor, encodedRecords [][]by
 		return false, ErrDiverged
 	}
 	return true, t.sink.CommitRecords()
+}
+
+// verifyStoredRecords is storeRecords for up to a page of the valid records that the store has at cursor.
+func (t *recordTransfer) verifyStoredRecords(cursor *chainCursor) (hasAdvanced bool, _ error) {
+	for byteCount := 0; byteCount < pageBytes && cursor.height > t.span.baseHeight; hasAdvanced = true {
+		encoded, found, err := t.store.GetBlock(t.getID(), cursor.height)
+		if errors.Is(err, records.ErrHistoryMissing) {
+			break
+		}
+		if found {
+			found, err = t.storeRecords(cursor, [][]byte{encoded})
+		}
+		if !found || err != nil {
+			return hasAdvanced, err
+		}
+		byteCount += len(encoded)
+	}
+	return hasAdvanced, nil
 }
 
 // matchRecord reports whether encoded is the record at cursor.
