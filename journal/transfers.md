@@ -113,6 +113,15 @@ Executors of format 4 cannot change, so the client applies the same rule. The fi
 Refusing to carry a follow-up needs neither, since its nonce shows it. That deleted 266 lines. Executors do not tell a client who closed their copy, so it asks the orderers whether its company has approved a closure by half.
 A relay of v0.4.0 at the other half can still double goods. Withholding our own half's rejections would stop that, but would strand every later message to such a destination, since its executors attest no departure.
 
+The scenario above, on real processes of this version, with one run each in which the two copies differed:
+
+| Format of the shared collection | Relays of this version | Relays of v0.4.0 |
+|---|---|---|
+| 5 from its start | Safe | Safe |
+| 4, and 5 before the closures | Not run | Safe |
+| 4 | Safe | Doubled |
+| 4, and 5 after the closures | Safe | Doubled |
+
 ## Speed
 
 `BenchmarkTransfer` ran 66 nodes on 12 cores, with one signer, on a development build before 13784cc. The figures are medians of three runs.
