@@ -100,6 +100,9 @@ func takeSample(client *http.Client) (*sample, error) {
 		s.counters["blocks/s"] += float64(collection.Height)
 		s.gauges["highest term"] = max(s.gauges["highest term"], float64(collection.Term))
 	}
+	if channel := s.status.TimingChannel; channel != nil {
+		s.counters["timing channel bit/s"], s.gauges["timing channel balance"] = float64(channel.BitCount), float64(channel.BalanceBits)
+	}
 	s.counters["socket writes/s"] = float64(s.status.Network.WriteCount)
 	for kind, traffic := range s.status.Network.Traffic {
 		s.counters["MB/s sent"] += float64(traffic.SentBytes) / 1e6
