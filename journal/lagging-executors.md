@@ -35,6 +35,8 @@ An executor sends nothing new outward, so the firewall's channel gains no input.
   `TestCopiedBlocksServeRestartedPeerAndFilters` has that case.
 - **The state digest is the wrong one to compare.** It costs a salted hash for each value. The peers hash the stored bytes instead, and each record names its parent's state digest,
   so the copier computes only that of a page's last block.
+- **A faulty peer could delay execution.** After a long page, execution stayed paused until the next digests arrived, which one peer can delay. Counting a page that covered less of the log than its wait
+  as a failure was worse: on a very busy machine, one run of three then lagged by 63,000 transactions, with a gap of 5.3 s. The next digests are now requested while a page is stored, and nothing waits for them.
 - **An answer revealed a new message to an old peer.** The simulator's faulty executors sent the request over a link of an earlier version, and honest ones answered it. They now ignore it.
 
 ## What remains

@@ -17,7 +17,7 @@ const (
 	copyDelay = 200 * time.Millisecond
 	// The pause after an attempt that has copied nothing doubles from copyDelay to maxCopyRetryDelay.
 	maxCopyRetryDelay = 4 * copyDelay
-	// maxExecutionPause bounds how long execution waits for a page, which a faulty peer can delay.
+	// maxExecutionPause bounds how long execution waits for the blocks of a page.
 	maxExecutionPause = 2 * copyDelay
 )
 
@@ -33,7 +33,7 @@ type blockCopier struct {
 	source   recentBlockSource
 	onChange func()
 
-	// executedHeight is the argument of the last call of fetchIfOverdue.
+	// executedHeight is the last block that is executed or being stored.
 	executedHeight        uint64
 	isFetching, isStoring bool
 	// page holds the verified blocks from pageHeight on.
@@ -57,6 +57,9 @@ func (c *blockCopier) isExecutionPaused() bool {
 
 // fetchIfOverdue takes the time at which the block after executedHeight arrived, which is zero if it has not.
 func (c *blockCopier) fetchIfOverdue(executedHeight uint64, arrivalTime time.Time) {
+	if c.isStoring {
+		return
+	}
 	c.executedHeight = executedHeight
 	if arrivalTime.IsZero() || c.isFetching || c.page != nil || c.delayTimer.IsRunning() {
 		return
@@ -68,14 +71,14 @@ func (c *blockCopier) fetchIfOverdue(executedHeight uint64, arrivalTime time.Tim
 	}
 }
 
-// continueFetching follows a page so long that the executor probably still lags. Its later blocks may not even have arrived.
-func (c *blockCopier) continueFetching(executedHeight uint64) {
-	if c.executedHeight = executedHeight; c.source.CanFetchRecentBlocks() && !c.isFetching && c.page == nil {
-		c.pauseTimer.Reset(maxExecutionPause)
+// startStoring takes the height of the last block that is being stored, and meanwhile fetches the blocks after it.
+func (c *blockCopier) startStoring(lastHeight uint64) {
+	if c.isStoring, c.executedHeight = true, lastHeight; c.source.CanFetchRecentBlocks() {
 		c.startFetching()
 	}
 }
 
+// startFetching pauses execution only once g+1 peers agree. A faulty peer could otherwise pace it with late digests.
 func (c *blockCopier) startFetching() {
 	c.isFetching = true
 	c.source.FetchRecentBlocks(c.executedHeight+1, func(lastHeight uint64) (firstNeededHeight uint64) {

@@ -24,8 +24,6 @@ type copyResult struct {
 	reached progress
 	// vectorBase is the last self-contained header among them, or nil.
 	vectorBase *ledger.Header
-	// logDuration is the time from the first one's proposal to the last one's.
-	logDuration time.Duration
 }
 
 // followPeers fetches the results of overdue blocks, and stores them once no block is being executed or stored.
@@ -43,7 +41,7 @@ func (p *pipeline) followPeers() {
 		}
 	}
 	var arrivalTime time.Time
-	if next := p.inbox.pending[p.executed.height+1]; next != nil && !p.copier.isStoring {
+	if next := p.inbox.pending[p.executed.height+1]; next != nil {
 		arrivalTime = next.arrivalTime
 	}
 	p.copier.fetchIfOverdue(p.executed.height, arrivalTime)
@@ -51,7 +49,8 @@ func (p *pipeline) followPeers() {
 
 func (p *pipeline) startCopyJob(blocks []*wire.RecentBlock) {
 	result := copyResult{reached: p.progress}
-	p.isExecuting, p.copier.isStoring = true, true
+	p.isExecuting = true
+	p.copier.startStoring(p.progress.height + uint64(len(blocks)))
 	p.runJob(func() error { return p.worker.storeCopiedBlocks(p.env, blocks, &result) }, func() {
 		p.isExecuting, p.copier.isStoring = false, false
 		reached := result.reached
@@ -70,9 +69,6 @@ func (p *pipeline) startCopyJob(blocks []*wire.RecentBlock) {
 		// The filters have certified most of these releases, but their acknowledgements are not due yet.
 		p.outbox.RestartStreams()
 		p.outbox.SkipTo(reached.sequence)
-		if result.logDuration > copyDelay/2 {
-			p.copier.continueFetching(reached.height)
-		}
 		p.setProgress(reached)
 	})
 }
@@ -113,7 +109,6 @@ func (w *worker) storeCopiedBlocks(env node.Env, blocks []*wire.RecentBlock, res
 		if header.VectorDelta == nil {
 			result.vectorBase = header
 		}
-		result.logDuration = time.Duration(header.TimestampNs - parsed[0].ParsedHeader.TimestampNs)
 	}
 	return nil
 }

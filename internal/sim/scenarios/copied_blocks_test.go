@@ -90,3 +90,20 @@ func TestCopiedBlocksRaceWithBasesAndStateTransfers(t *testing.T) {
 		s.requireTrue(s.Counters[copiedBlockCounter] > 0, "no block was copied")
 	})
 }
+
+// The faulty peer withholds its shares, so every receipt needs the executor that has just copied a page.
+func TestExecutorDoesNotWaitForLateDigests(t *testing.T) {
+	t.Parallel()
+	var faulty *faultyNode
+	s, collection := startWithSlowExecutor(t, func(s *scenario) { faulty = s.makeFaulty(firstCluster.Executor(1)) })
+	copier, copiedCount := s.GetNode(firstCluster.Executor(0)), s.Counters[copiedBlockCounter]
+	for s.Counters[copiedBlockCounter] == copiedCount {
+		s.runOpenLoad(collection, 100, time.Nanosecond)
+	}
+	faulty.OnSend = func(_ ledger.NodeID, message *wire.Message) bool {
+		return message.GetRelease() == nil && len(message.GetExecutor().GetRecentBlocks().GetDigests()) == 0
+	}
+	copier.Host.SetCPU(simnet.CPU{})
+	report := s.MeasureLatency(s.runOpenLoad(collection, 100, time.Second))
+	s.requireTrue(report.Max < 250*time.Millisecond, "%v", report)
+}
