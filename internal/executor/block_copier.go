@@ -16,7 +16,7 @@ const (
 	// copyDelay is how long a block waits for its execution before the executor asks its peers for the result.
 	copyDelay = 200 * time.Millisecond
 	// The pause after an attempt that has copied nothing doubles from copyDelay to maxCopyRetryDelay.
-	maxCopyRetryDelay = 4 * copyDelay
+	maxCopyRetryDelay = 2 * copyDelay
 	// maxExecutionPause bounds how long execution waits for the blocks of a page.
 	maxExecutionPause = 2 * copyDelay
 )
