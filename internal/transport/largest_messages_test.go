@@ -95,6 +95,7 @@ func listLargestBetweenOrderers() []proto.Message {
 		},
 		&wire.Announcements{Announcements: repeatElement(announcement, provision.MaxCollectionCount)}, &wire.AnnouncementRequest{},
 		&wire.StreamedBatch{Batch: make([]byte, ledger.MaxBatchBytes)},
+		&wire.LaneMessage{Body: &wire.LaneMessage_Report{Report: &wire.LaneReport{Summaries: full.Batches, Height: 1}}},
 		&wire.Probe{Checkpoint: buildLargestCheckpoint()}, &wire.Ack{Checkpoint: buildLargestCheckpoint()},
 		&wire.CertificateRevocation{Fingerprints: make([]byte, contract.MaxRevokedClients*len(transport.Fingerprint{})), Signature: make([]byte, 64)},
 		// These have only fields of a fixed size.
@@ -130,7 +131,9 @@ func listLargestBetweenExecutors() []proto.Message {
 		&wire.HeightReport{Checkpoint: buildLargestCheckpoint()},
 		&wire.PartialValues{Encapsulations: make([]byte, 64*32), Values: make([]byte, 64*32)},
 		&wire.PartialRequest{Encapsulations: make([]byte, 64*32)},
-		&wire.RecordRequest{}, &wire.PartRequest{}, &wire.HeightRequest{}, &wire.LinkCheck{},
+		// A page passes its limit of 1 MiB by at most one record.
+		&wire.RecentBlocks{Blocks: []*wire.RecentBlock{{Record: make([]byte, 1<<20)}, {Record: make([]byte, 2*ledger.MaxBlockBytes)}}},
+		&wire.RecordRequest{}, &wire.PartRequest{}, &wire.HeightRequest{}, &wire.LinkCheck{}, &wire.RecentBlocksRequest{},
 	}
 }
 
