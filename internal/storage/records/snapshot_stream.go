@@ -74,6 +74,7 @@ func (s *chunkStream) openWindow() error {
 func (s *chunkStream) closeWindow() {
 	if s.window != nil {
 		_ = s.window.spill.file.Close() // Its content is no longer needed.
+		s.scanner.collection.store.spilledCost.Add(-int64(s.window.cost))
 		s.window = nil
 		s.scanner.collection.openStreams.Delete(s)
 	}
@@ -98,7 +99,7 @@ func (c *collection) abandonStreams(isSelected func(*chunkStream) bool) {
 
 // scanChunk passes up to maxKeyCount keys, and adds the scanner's chunk to the window if that completes it.
 func (s *chunkStream) scanChunk(maxKeyCount int) (cost int, err error) {
-	scanner, w := s.scanner, s.window
+	scanner, w, store := s.scanner, s.window, s.scanner.collection.store
 	remainingKeyCount, err := scanner.scanKeys(maxKeyCount)
 	if cost = stepCostPerKey * max(maxKeyCount-remainingKeyCount, 1); err != nil || !scanner.isChunkComplete() {
 		return cost, err
@@ -109,11 +110,13 @@ func (s *chunkStream) scanChunk(maxKeyCount int) (cost int, err error) {
 			described.NextKey, described.NextPosition = scanner.nextKey, scanner.nextPosition
 		}
 		err = w.addChunk(described, scanner.encoder.Chunk, scanner.gatherer.values)
+		store.spilledCost.Add(int64(described.Cost))
 		scanner.moveAfter(scanner.chunkIndex, described)
 	}
 	start, end := w.log.getRange()
-	maxCost := max(minWindowMemtables*scanner.collection.store.limits.MemtableBytes, (end-start)/maxWindowCount)
-	if scanner.isExhausted || w.cost >= min(uint64(maxCost), w.spill.maxBytes) {
+	maxCost := max(minWindowMemtables*store.limits.MemtableBytes, (end-start)/maxWindowCount)
+	lacksSpace := w.cost >= minSpillBytes && uint64(store.spilledCost.Load()) >= w.spill.maxBytes
+	if scanner.isExhausted || w.cost >= uint64(maxCost) || lacksSpace {
 		w.sealChunks()
 	}
 	return cost, err

@@ -77,7 +77,7 @@ func (c *collection) newChunkWindow() (*chunkWindow, error) {
 
 // addChunk copies chunk, except for the ranges of missingValues, which are in ascending order.
 func (w *chunkWindow) addChunk(described *wire.SnapshotChunk, chunk []byte, missingValues []gatheredValue) error {
-	w.frame = newFrameBuffer(w.frame)
+	w.frame, w.cost = newFrameBuffer(w.frame), w.cost+described.Cost
 	start := 0
 	for _, value := range missingValues {
 		w.frame = value.pointer.appendTo(protowire.AppendBytes(w.frame, chunk[start:value.destinationOffset]))
@@ -88,7 +88,7 @@ func (w *chunkWindow) addChunk(described *wire.SnapshotChunk, chunk []byte, miss
 	}
 	w.frame = protowire.AppendBytes(w.frame, chunk[start:])
 	frame, err := w.spill.appendFrame(w.frame)
-	w.skeletons, w.cost = append(w.skeletons, chunkSkeleton{described, frame}), w.cost+described.Cost
+	w.skeletons = append(w.skeletons, chunkSkeleton{described, frame})
 	return err
 }
 

@@ -128,3 +128,25 @@ func TestInstallationOfBaseClosesEarlierSpillFile(t *testing.T) {
 		t.Errorf("error is %v, expected %v and a closed file", err, ErrHistoryMissing)
 	}
 }
+
+// Each builder measures the free space before any has written its values.
+func TestWindowsOfOneStoreShareTheFreeSpace(t *testing.T) {
+	const maxBytes = 3 * minSpillBytes / 2
+	store := NewStore(memorykv.New())
+	described := insertRandomKeys(t, store, 40, func(*rand.Rand) int { return 4 << 10 })
+	for _, expectedCost := range []uint64{maxBytes, minSpillBytes} {
+		builder := require.Value(store.NewSnapshotBuilder(testCollection, described))
+		require.NoError(t, builder.stream.openWindow())
+		window := builder.stream.window
+		for window.spill.maxBytes = maxBytes; !window.isSealed; {
+			require.Value(builder.stream.scanChunk(minStepKeyCount))
+		}
+		if window.cost < expectedCost || window.cost > expectedCost+2*described.ChunkCost {
+			t.Errorf("the window has the cost %d, expected %d", window.cost, expectedCost)
+		}
+	}
+	store.findCollection(testCollection).abandonStreams(func(*chunkStream) bool { return true })
+	if cost := store.spilledCost.Load(); cost != 0 {
+		t.Errorf("closed windows still count with the cost %d", cost)
+	}
+}

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A spill file takes at most the free disk space divided by spillSpaceDivisor.
+	// All spill files of a store take about the free disk space divided by spillSpaceDivisor.
 	spillSpaceDivisor = 4
 	// With less than minSpillBytes of that, the file has that size and is in memory.
 	minSpillBytes = 8 << 20
@@ -19,7 +19,7 @@ const (
 // spillFile is a temporary append-only file. It has no name on disk, so neither a crash nor a backup keeps its content.
 type spillFile struct {
 	file files.File
-	// maxBytes is the size at which the owner must stop adding to the file.
+	// maxBytes bounds the total of the store's spill files, apart from minSpillBytes for each.
 	maxBytes uint64
 	// The file is synced every writebackBytes, since a large writeback would delay the syncs of checkpoints.
 	syncedBytes, writebackBytes int64

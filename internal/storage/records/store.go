@@ -77,6 +77,8 @@ type Store struct {
 	collections atomic.Pointer[[]*collection]
 
 	maintenance maintenance
+	// spilledCost is the total cost of the open chunkWindows.
+	spilledCost atomic.Int64
 }
 
 // NewStore returns a Store with the default limits.
