@@ -77,12 +77,12 @@ func (r *Replica) FetchRecentBlocks(
 }
 
 func (t *recentTransfer) requestPage(sources []ledger.NodeID, blockCount int, handlePage func(*wire.RecentBlocks) error, handleFailure func()) *fetch.Transfer {
-	maxBytes := fetch.ChunkBytes + maxPageBlocks*sha256.Size
+	maxBytes, expectedBytes := fetch.ChunkBytes+maxPageBlocks*sha256.Size, 0
 	if blockCount > 0 {
-		maxBytes += pageBytes + maxRecentBlockBytes
+		maxBytes, expectedBytes = maxBytes+pageBytes+maxRecentBlockBytes, pageBytes
 	}
 	return t.fetcher.StartTransfer(fetch.Request{
-		Collection: t.collection.ID, Priority: fetch.PriorityCatchUp, MaxBytes: maxBytes, HandleFailure: handleFailure,
+		Collection: t.collection.ID, Priority: fetch.PriorityCatchUp, MaxBytes: maxBytes, ExpectedBytes: expectedBytes, HandleFailure: handleFailure,
 		// A peer can return with an earlier version.
 		ListSources: func() []ledger.NodeID {
 			return slices.DeleteFunc(t.listRecentSources(), func(peer ledger.NodeID) bool { return !slices.Contains(sources, peer) })
