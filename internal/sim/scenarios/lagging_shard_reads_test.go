@@ -221,6 +221,10 @@ func TestReadWaitsForLagOfExecutorsAndDelaysNoWrite(t *testing.T) {
 		if to.GetID() != l.lagging.Executor(0) || message.Collection != uint64(shared.ID) || from.GetID().Role() != ledger.RoleFilter {
 			return true
 		}
+		// A filter sends no block while its probe is unanswered, so delayed probes would add up to 2 s to the lag.
+		if message.GetProbe() != nil {
+			return true
+		}
 		encoded := string(wire.Encode(message))
 		if delayedCounts[encoded] > 0 {
 			delayedCounts[encoded]--
