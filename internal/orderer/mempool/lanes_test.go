@@ -161,3 +161,46 @@ func TestFollowerReportsOnlyWhatItHasSyncedAndVerified(t *testing.T) {
 		t.Errorf("the relay was reported: %v", v.network.Misbehaviors[0].Cause)
 	}
 }
+
+// savedBytesLog counts the bytes that a follower stores.
+type savedBytesLog struct {
+	*testVoter
+	savedBytes int
+}
+
+func (l *savedBytesLog) SaveUnordered(batch *ledger.Batch, _ func()) { l.savedBytes += batch.ByteCount }
+
+// A faulty relay can name every orderer of every other member as the origin.
+func TestRelayCannotMultiplyItsQuotaByTheOrigins(t *testing.T) {
+	const maxSavedBytes = 160 << 20
+	v := newTestVoter("all")
+	self, relay := v.remote.Orderer(0), v.remote.Orderer(2)
+	var script simnet.Script
+	v.network.AddHost(self, script.Build)
+	log := &savedBytesLog{testVoter: v}
+	follower := v.newMempool(script.Env, self, log, mempool.Snapshot{})
+	relayBatches := func(origin ledger.NodeID, batchCount int) (savedBytes int) {
+		template, previousBytes := v.buildBatch(origin.Cluster(), 0), log.savedBytes
+		for baseHeight := range uint64(batchCount) {
+			fields := &wire.Batch{Origin: uint32(origin), BaseHeight: baseHeight, Submissions: [][]byte{template.Submissions[0].Encoded}}
+			batches := &wire.Batches{Batches: [][]byte{wire.Encode(fields)}, Fanout: wire.Fanout_FANOUT_FROM_RELAY, InLane: true}
+			require.NoError(t, follower.HandleMessage(relay, &wire.Message{Body: &wire.Message_Batches{Batches: batches}}))
+		}
+		return log.savedBytes - previousBytes
+	}
+	v.ciphertextBytes = 1 << 20
+	var origins []ledger.NodeID
+	for _, seat := range v.Collection.Committee[1:] {
+		origins = append(origins, v.Directory.ListOrderers(ledger.ClusterID{Company: seat.Company, Shard: v.remote.Shard})...)
+	}
+	for _, origin := range origins[1:] {
+		relayBatches(origin, 24)
+	}
+	if log.savedBytes > maxSavedBytes {
+		t.Errorf("one relay made the follower hold %d MiB, expected at most %d", log.savedBytes>>20, maxSavedBytes>>20)
+	}
+	// The relay may be honest, and the other origins faulty.
+	if savedBytes := relayBatches(origins[0], 4); savedBytes < 4*v.ciphertextBytes {
+		t.Errorf("the follower stored %d bytes of the last origin, expected 4 batches", savedBytes)
+	}
+}

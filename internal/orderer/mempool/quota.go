@@ -16,6 +16,8 @@ var (
 	largeReadQuota = usage{batchCount: 768, byteCount: ledger.MaxBlockBytes}
 	// originQuota bounds one origin's batches in a shard pool. It has room for those of a lost outbox.
 	originQuota = usage{batchCount: 2048, byteCount: 6 * ledger.MaxBlockBytes}
+	// A relay in a lane can name any origin. Past relayQuota in all, each origin has only an equal part of that.
+	relayQuota = usage{batchCount: 8192, byteCount: 24 * ledger.MaxBlockBytes}
 	// senderQuota covers a sender's own unordered batches and those that it forwards,
 	// so a leader never drops a batch that an honest voter is timing.
 	senderQuota = usage{batchCount: 2560, byteCount: 6 * ledger.MaxBlockBytes}
@@ -30,6 +32,10 @@ func (u usage) add(summary *ledger.BatchSummary) usage {
 
 func (u usage) subtract(summary *ledger.BatchSummary) usage {
 	return usage{u.batchCount - 1, u.byteCount - summary.ByteCount}
+}
+
+func (u usage) divide(partCount int) usage {
+	return usage{u.batchCount / partCount, u.byteCount / partCount}
 }
 
 func (u usage) hasReached(limit usage) bool {
