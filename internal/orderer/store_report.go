@@ -45,7 +45,7 @@ func ReportCollection(store kv.Store, directory *ledger.Directory, self ledger.N
 	report.HasVotes = found && !record.Recovering && !record.Copied && (record.Voter == 0 || ledger.NodeID(record.Voter) == self)
 	seatShard, seatErr := s.findSeatShard(tip, self.Cluster().Company)
 	report.SeatShard = seatShard
-	return report, errors.Join(err, seatErr, s.reportVectorBase(report, tip), s.reportRequiredHeights(report, tip), s.reportPendingHeights(report))
+	return report, errors.Join(err, seatErr, s.reportVectorBase(report, tip), s.reportRequiredHeights(report, tip, self.Cluster()), s.reportPendingHeights(report))
 }
 
 // readCompleteTip returns the last delivered block, or an error if an earlier one is missing.
@@ -139,21 +139,35 @@ func (s *logStore) findSeatShard(tip *ledger.Header, company ledger.CompanyID) (
 	return uint32(s.collection.FindFirstSeat(company).Cluster.Shard), nil
 }
 
-func (s *logStore) reportRequiredHeights(report *wire.CollectionReport, tip *ledger.Header) (err error) {
+func (s *logStore) reportRequiredHeights(report *wire.CollectionReport, tip *ledger.Header, self ledger.ClusterID) error {
 	heights := make([]uint64, s.parameters.ShardCount)
 	report.RequiredHeights, heights[report.SeatShard] = heights, tip.Height
 	if !tip.HasOneSeat() && !tip.HasLanes() {
 		return nil // Without lanes, the voters of a shared collection hold every shard's batches.
 	}
+	// With lanes they still hold many, and each that is counted here needlessly can make a restore abandon blocks.
+	readsContent := len(s.collection.Committee) > 1 && tip.GetRules().HasLanes && self.Shard == int(report.SeatShard)
 	maxCount := uint64(maxScannedHeaders)
-	if s.collection.LogRetention != nil {
+	switch {
+	case readsContent && tip.HasLanes() && s.collection.FindSoleClosure() != nil:
+		maxCount = tip.Height // The closure is pending, which is brief unless the log has stopped.
+	case s.collection.LogRetention != nil:
 		maxCount = ledger.BatchLifetimeBlocks / 2 // The machine may be deleting earlier ones.
 	}
-	for header, openCount := tip, len(heights)-1; openCount > 0 && header.Height > 0; {
+	for header, openCount := tip, len(heights)-1; openCount > 0 && header.Height >= s.collection.GetFirstHeight(); {
 		// An earlier epoch may have had another seat.
-		isLast := header.EndsEpoch() || tip.Height-header.Height == maxCount || header.Height <= s.horizon && s.horizon > 1
+		mayMoveSeat := header.EndsEpoch() && (!readsContent || ledger.CompanyID(header.Change.Seat.GetCompany()) == self.Company)
+		isLast := mayMoveSeat || tip.Height-header.Height == maxCount || header.Height <= s.horizon && s.horizon > 1
+		var content *wire.StoredBlock
+		var err error
+		if readsContent && !isLast && header.CountBytes() > 0 {
+			if content, err = s.readContent(header, allSections); err != nil {
+				return err
+			}
+		}
 		for shard := range heights {
-			if heights[shard] == 0 && (isLast || header.Sections[shard].ByteCount > 0) {
+			isHeld := header.Sections[shard].ByteCount == 0 || content != nil && len(ledger.RemoteDigests(content.RemoteDigests).GetSection(shard)) == 0
+			if heights[shard] == 0 && (isLast || !isHeld) {
 				heights[shard] = header.Height
 				openCount--
 			}

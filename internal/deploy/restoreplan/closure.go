@@ -8,7 +8,8 @@ import (
 )
 
 // Voters that have lost their voting records need another member as a witness. A company that closes a collection alone has
-// none, so its voters can never order that closure. A restart then carries it.
+// none, so its voters can never order that closure. A restart then carries it. So it does if a shard has lost batches of its lane, since
+// no partner supplies those any more. The restart follows the last block for which every shard has its batches.
 
 // maxUnanimousMemberCount is the largest committee whose every quorum includes each member.
 const maxUnanimousMemberCount = 3
@@ -21,15 +22,15 @@ func PlanClosures(directory *ledger.Directory, plans []*Plan) error {
 			continue
 		}
 		// NeedsRestart is set if an unfinished restore has already ended the voters' epoch.
-		if p.Collection.FindSoleClosure() == nil || !p.NeedsRestart && p.countVotersWithRecords() >= quorumSize {
+		if p.Collection.FindSoleClosure() == nil || !p.NeedsRestart && p.countVotersWithRecords() >= quorumSize && !p.hasLostLaneBatches(quorumSize) {
 			if p.NeedsRestart {
 				return fmt.Errorf("collection %q was restarted after its closure; add the report of a store that has that closure", p.Collection.Name)
 			}
 			continue
 		}
-		seat := p.findSeatSource()
-		if p.closureObstacle = "which needs new reports of the stopped orderers"; seat != nil {
-			p.closureObstacle = findLaterReader(directory, plans, seat.tip, quorumSize)
+		last := p.findCompleteSource()
+		if p.closureObstacle = "which needs new reports of the stopped orderers"; last != nil {
+			p.closureObstacle = findLaterReader(directory, plans, last.tip, quorumSize)
 		}
 		if p.closureObstacle != "" {
 			if p.NeedsRestart {
@@ -37,7 +38,7 @@ func PlanClosures(directory *ledger.Directory, plans []*Plan) error {
 			}
 			continue
 		}
-		p.Tip, p.SeatShard, p.NeedsRestart = seat.tip, int(seat.SeatShard), true
+		p.Tip, p.SeatShard, p.NeedsRestart = last.tip, int(last.SeatShard), true
 		if err := p.selectCheckpoints(directory.ShardCount); err != nil {
 			return err
 		}
@@ -58,6 +59,33 @@ func (p *Plan) findSeatSource() *source {
 		return p.orderers[index]
 	}
 	return nil
+}
+
+// findCompleteSource returns the longest store, up to that of findSeatSource, through whose tip every shard has its batches, or nil.
+func (p *Plan) findCompleteSource() *source {
+	seat := p.findSeatSource()
+	if seat == nil || !seat.tip.GetRules().HasLanes {
+		return seat
+	}
+	if index := slices.IndexFunc(p.orderers, func(s *source) bool { return s.namesSeat() && s.Height <= seat.Height && p.isComplete(s) }); index >= 0 {
+		return p.orderers[index]
+	}
+	return nil
+}
+
+// hasLostLaneBatches reports whether the seat has only the digest of a batch that the stores of its shard may lack.
+// quorumSize witnesses of that shard include one that has reported the batch, and so still holds it.
+func (p *Plan) hasLostLaneBatches(quorumSize int) bool {
+	seat := p.findSeatSource()
+	if seat == nil || !seat.tip.GetRules().HasLanes {
+		return false
+	}
+	for shard, height := range seat.RequiredHeights {
+		if cluster := p.orderers.selectShard(shard); len(cluster.selectWitnesses()) < quorumSize && cluster.getMaxHeight() < height {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *source) hasSeat() bool { return s.namesSeat() && int(s.SeatShard) == s.node.Cluster().Shard }

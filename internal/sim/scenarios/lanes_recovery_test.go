@@ -136,6 +136,7 @@ func TestSoleClosureNeedsTheLanesOwnStores(t *testing.T) {
 	s.startNodes()
 	s.awaitReceipt(s.submitLanePut(2, collection, lane.Shard))
 	s.awaitReceipt(s.submitLanePut(2, collection, voter.Cluster().Shard))
+	s.awaitReceipt(s.submitAdd(2, collection, lane.Shard)) // The seat has the body of a small batch.
 	s.runFor(time.Second)
 	s.stopCompany(1)
 	s.ChangeMembership(collection, newClosure(1))
