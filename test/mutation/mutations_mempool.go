@@ -29,7 +29,7 @@ func init() {
 		{"Availability: a cluster that gets the seat keeps its batches", mempool + "mempool.go", "m.pool = newPool(m.member, replica)",
 			"m.shardPool.removeIf(func(*heldBatch) bool { return true }); m.pool = newPool(m.member, replica)"},
 		{"Client signature: in a stored batch", mempool + "shard_pool.go", "isForged[held.Digest] || ", ""},
-		{"Availability: quota per origin", mempool + "shard_pool.go", " || p.usageByAccount[owner].hasReached(originQuota)", ""},
+		{"Availability: quota per origin", mempool + "shard_pool.go", "used.hasReached(originQuota) || ", ""},
 		disable("Availability: a body is not served to another cluster", mempool+"fetch_server.go", "requester.Cluster() != m.Self.Cluster()"),
 		{"Availability: a complete certificate has no quota", mempool + "vote_collector.go", "!isComplete &&", "(!isComplete || true) &&"},
 		{"Availability: vote quota per origin", mempool + "vote_collector.go",
