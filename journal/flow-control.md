@@ -18,23 +18,54 @@ The pacer and the block budget count only the latency beyond `timing.MaxUsualRel
 
 | Case | Credit window | Age limit |
 |---|---|---|
-| The filters' delay steps from 100 to 500 ms | 0.55 | 2.4 |
-| To 1.5 s | 2.7 | 8.5 |
+| The filters' delay steps from 100 to 500 ms | 0.55 | 0.55, or 2.4 while an older sample sets the floor |
+| To 1.5 s | 1.55 | 12, at 8,300 tx/s |
+| It rises to 1.2 s within 2 s, at one origin | 1.25 | 17, at 6,100 tx/s |
 | Ordering varies from 250 to 1,000 ms | 1.1 | 1.1 |
-| Ordering takes 1 s at the only origin, with a delay of 400 ms | 2.1 | 9.0, at 12,400 tx/s |
+| Ordering takes 1 s at the only origin, with a delay of 400 ms | 1.45 | 6.8, at 16,300 tx/s |
 | Ordering stops for 500 ms | 0.49 | 0.49 |
-| Failover to an unused origin; to a restarted one | 0.57; 0.47 | 0.8; 0.8 |
-| Executors stop for 3 s | 2.9 | 3.1 |
-| Executors stop for 400 of every 1,200 ms, with a delay of 500 ms | 0.55 | 2.4 |
-| Start from idle, with a delay of 150 ms; of 500 ms | 0.28; 2.3 | 0.24; 1.5, at 16,900 tx/s |
-| Three times the capacity: the executors' longest queue, in s | 1.9 | 4.5 |
-| Transactions become ten times as expensive: the same | 3.9 | 22 |
+| Failover to an unused origin; to a restarted one | 0.45; 0.45 | 0.77; 0.79 |
+| Executors stop for 3 s | 2.9 | 2.9 |
+| Executors stop for 400 of every 1,200 ms, with a delay of 500 ms | 0.55 | 0.55 |
+| Start from idle, with a delay of 150 ms; of 500 ms | 0.28; **2.3** | 0.24; 1.0 |
+| Three times the capacity: the executors' longest queue, in s | 1.9 | 5.0 |
+| Transactions become ten times as expensive: the same | 5.7 | 33 |
 
-An age limit is either open or closed. It needs 10 s to learn a higher floor, and admits everything that has waited when it reopens. With the small shares of option 3, its last two rows were 2.4 and 1.7 s, but a failover then halved its rate.
+An age limit opens faster from idle, since it needs no rate. But it is either open or closed: it needs 10 s to learn a higher floor, and admits everything that has waited when it reopens.
+Smaller shares cut its last two rows to 2.4 and 1.7 s, but a failover then halved its rate.
+
+Behind real filters in the simulator, a threefold overload completed 2,465, 2,775 and 2,955 tx/s in successive 5 s, of a capacity of 2,777, without a rejection or a slowdown. The age limit caused both.
+
+## Real processes
+
+One shard on five cores of a busy machine was offered 20,000 tx/s, while each executor was stopped for 50 to 400 ms, 31% of the time. Histories were not checked.
+
+| Machine | Credit window | Age limit | v0.4.0 |
+|---|---|---|---|
+| Cores mostly free, 16 s: tx/s and p99 in s | 19,433 and 0.86; 19,791 and 0.70; 19,705 and 1.0 | | 19,787 and 1.7 |
+| Cores shared with a test run, 30 s, alternating: tx/s | 15,021; 10,027 | 11,490; 14,837 | 6,024; 4,837 |
+
+The second row's contention varied, so it does not rank the two options.
+
+A quiet 32-core machine ran the bursts of `workloads/overload` with a tenth of the records and shorter pauses, once for each version. A cell has the burst of 3x, and then that of 10x.
+The rows with 3,000 open transactions also include the filters' token bucket.
+
+| Workload | Completed tx/s | In v0.4.0 | Normal latency after the drain, s | In v0.4.0 | A light client's median, s | In v0.4.0 |
+|---|---|---|---|---|---|---|
+| `small` | 168,500; 140,800 | 126,900; 119,200 | 3; 2 | 2; 0 | 0.8; 1.2 | 0.2; 0.2 |
+| `many-keys`, 3,000 open | 2,351; 2,073 | 1,922; 2,024 | 9; 9 | 4; 3 | 0.9; 0.9 | 0.2; 0.3 |
+| `large-values` | 462; 535 | 542; 214 | Not within 4 and 6 | Not within 0 and 10 | 2.3; 2.2 | 0.9; 1.5 |
+| `large-reads`, 3,000 open | 1,420; 1,444 | 1,247; 1,368 | **Not within 14** | 3; 3 | 1.2; 1.2 | 0.1; 0.1 |
+
+The histories of the first three rows passed. Those of `large-reads` were not checked within the runs' time limit, and a second run of `large-values` did not end within its limit of 100 s.
+Executors had up to 960 MiB, against 680. At 160,000 tx/s, `one-shard` had a p99 of 207, 194, 201 and 201 ms, against 234, 189, 182 and 184. With the token bucket and phases of 5 s, it had 181, 224 and **420**, against 993, 227 and 206.
+
+`pallets` at a quarter of its rates overloaded five cores. In one checked run each, clients uploaded 176 MiB without a rejection, against 287 MiB and 3,943 rejections.
 
 ## What shaped the rule
 
 - **A rate probe alone runs away.** Collections and companies share executors, so a larger window always raises one flow's own rate, at the others' cost. A decrease therefore follows a *rising* latency, which all flows see together, and probing ends at three times the target.
+- **A window of 800 ms of the rate was too tight.** On 132 noisy machines, a fault raised the firewall latency from 100 to 900 ms within 2 s, on idle executors, and origins held 1,700 tx/s for up to 2.3 s. The window now covers 2.4 s of the usual rate, which raised the table's last row from 3.9 s.
 - **The first probes were too eager.** One in the first late period raised the queue of a burst from 3.6 to 5.4 s. Probes before the last one had taken effect compounded, and left a standing queue of 4 s.
 - **Unordered work is invisible to the other origins.** Counting it in full closes the window under slow ordering, and not counting it lets four origins overshoot. The allowance for it first stayed constant, which kept saturated executors at 1.5 times the target.
 - **The slowdown must not count one large block as a rate.** With the decayed sum of answers as its window, a faulty origin's blocks of 3.3 s each grew the lag past 15 s. With the measured rate it is 8.7 s, against 9.8 before.
@@ -45,5 +76,6 @@ An age limit is either open or closed. It needs 10 s to learn a higher floor, an
 ## Costs
 
 - A saturated collection's light clients wait about 0.8 s in the firewall instead of 0.25.
+- The filters' delay rises to that queue, and falls only gradually. That probably causes the slower return to normal latency above.
 - One client's endless calls at the step limit now queue 330 ms at the executors instead of 100. The pauses that prevented that took the filters' delay for execution time.
 - Against orderers of v0.4.0, an overloaded route uses 91% of the executors instead of 93%, without the resumption. That lasts only until they are upgraded.
