@@ -21,7 +21,7 @@ type Lanes interface {
 	RequestLaneStatus(shard int)
 	// CanLaneReport reports whether it is worth waiting for that cluster's reports for the block at height.
 	CanLaneReport(shard int, height uint64) bool
-	// NoteFetchedBatches takes single-shard batches of a recent block that neither a relay nor a lane has supplied.
+	// NoteFetchedBatches takes batches of a recent block that neither a relay nor a lane has supplied.
 	NoteFetchedBatches(batches []*ledger.Batch)
 }
 

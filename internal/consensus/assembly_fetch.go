@@ -146,7 +146,7 @@ func (r *Replica) requestSection(a *assembly, section int, missing []ledger.Hash
 		// An origin offers a batch while it still sends it to the members that a quorum does not need.
 		MayBePushed: e != nil && e.proposal != nil && r.committee.countSeats() > 3,
 		HandleArrival: func(arrived []*ledger.Batch) {
-			if a.addBatches(arrived); isRecent && section < r.Directory.ShardCount {
+			if a.addBatches(arrived); isRecent {
 				r.Lanes.NoteFetchedBatches(arrived)
 			}
 			r.Advance()

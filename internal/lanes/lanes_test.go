@@ -121,7 +121,7 @@ func TestRouteHasHysteresis(t *testing.T) {
 	for _, step := range []struct {
 		shardBytesPerSecond, crossBytesPerSecond, transactionBytes uint32
 		isExpected                                                 bool
-	}{{80_000, 1_000_000, 100, false}, {1_000_000, 0, 50_000, false}, {120_000, 0, 100, true}, {60_000, 0, 100, true}, {40_000, 0, 100, false}} {
+	}{{40_000, 40_000, 100, false}, {1_000_000, 0, 50_000, false}, {60_000, 60_000, 100, true}, {60_000, 0, 100, true}, {40_000, 0, 100, false}} {
 		for range blocksPerSecond {
 			now = now.Add(time.Second / blocksPerSecond)
 			header := &ledger.Header{}

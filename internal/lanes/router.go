@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// DefaultBusyBytesPerSecond is the rate of the leader's copies of single-shard batches that makes a collection
+	// DefaultBusyBytesPerSecond is the rate of the leader's copies of batches that makes a collection
 	// busy, if they would exceed it during a loadPeriod of block time. It stays busy until they fall below half of that.
 	DefaultBusyBytesPerSecond = 16 << 20
 	loadPeriod                = 250 * time.Millisecond
@@ -59,7 +59,7 @@ type Router struct {
 
 // NoteDelivered takes each delivered block. It uses only the header, so all origins change their route at about the same block.
 func (r *Router) NoteDelivered(header *ledger.Header, voterCount, busyBytesPerSecond int) {
-	for _, section := range header.Sections[:len(header.Sections)-1] {
+	for _, section := range header.Sections {
 		r.trafficBytes += min(uint64(section.ByteCount), uint64(section.TransactionCount)*maxCountedTransactionBytes) * uint64(voterCount-1)
 	}
 	blockTime := time.Unix(0, header.TimestampNs)

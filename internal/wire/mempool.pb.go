@@ -94,8 +94,8 @@ type Batches struct {
 	EarlyCopy bool `protobuf:"varint,7,opt,name=early_copy,json=earlyCopy,proto3" json:"early_copy,omitempty"`
 	// Since format 5: the batches travel in their lane, so the other members need no copy from the leader.
 	InLane bool `protobuf:"varint,8,opt,name=in_lane,json=inLane,proto3" json:"in_lane,omitempty"`
-	// With in_lane, the shard of the batches in digests. The sender or its company's cluster of that shard has their bodies.
-	LaneShard     uint32 `protobuf:"varint,9,opt,name=lane_shard,json=laneShard,proto3" json:"lane_shard,omitempty"`
+	// With in_lane, the section of the batches in digests. The sender or its company's cluster of that shard has their bodies.
+	LaneSection   uint32 `protobuf:"varint,9,opt,name=lane_section,json=laneSection,proto3" json:"lane_section,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,9 +179,9 @@ func (x *Batches) GetInLane() bool {
 	return false
 }
 
-func (x *Batches) GetLaneShard() uint32 {
+func (x *Batches) GetLaneSection() uint32 {
 	if x != nil {
-		return x.LaneShard
+		return x.LaneSection
 	}
 	return 0
 }
@@ -833,7 +833,7 @@ type LaneMessage_Status struct {
 }
 
 type LaneMessage_MissedBatch struct {
-	// From a voter to an origin of another member: the voter had to fetch one of that origin's batches.
+	// From a voter to an origin of another cluster: the voter had to fetch one of that origin's batches.
 	MissedBatch bool `protobuf:"varint,4,opt,name=missed_batch,json=missedBatch,proto3,oneof"`
 }
 
@@ -968,7 +968,7 @@ var File_cordon_v1_mempool_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_mempool_proto_rawDesc = "" +
 	"\n" +
-	"\x17cordon/v1/mempool.proto\x12\tcordon.v1\x1a\x16cordon/v1/ledger.proto\"\x97\x02\n" +
+	"\x17cordon/v1/mempool.proto\x12\tcordon.v1\x1a\x16cordon/v1/ledger.proto\"\x9b\x02\n" +
 	"\aBatches\x12\x18\n" +
 	"\abatches\x18\x01 \x03(\fR\abatches\x12\x18\n" +
 	"\aoverdue\x18\x02 \x01(\bR\aoverdue\x12\x18\n" +
@@ -977,9 +977,8 @@ const file_cordon_v1_mempool_proto_rawDesc = "" +
 	"\x17uploading_submission_id\x18\x06 \x01(\fR\x15uploadingSubmissionId\x12\x1d\n" +
 	"\n" +
 	"early_copy\x18\a \x01(\bR\tearlyCopy\x12\x17\n" +
-	"\ain_lane\x18\b \x01(\bR\x06inLane\x12\x1d\n" +
-	"\n" +
-	"lane_shard\x18\t \x01(\rR\tlaneShardJ\x04\b\x03\x10\x04\"l\n" +
+	"\ain_lane\x18\b \x01(\bR\x06inLane\x12!\n" +
+	"\flane_section\x18\t \x01(\rR\vlaneSectionJ\x04\b\x03\x10\x04\"l\n" +
 	"\n" +
 	"BatchFetch\x12'\n" +
 	"\x0foffered_digests\x18\x01 \x01(\fR\x0eofferedDigests\x12/\n" +

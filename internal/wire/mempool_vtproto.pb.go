@@ -48,8 +48,8 @@ func (m *Batches) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LaneShard != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LaneShard))
+	if m.LaneSection != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LaneSection))
 		i--
 		dAtA[i] = 0x48
 	}
@@ -864,8 +864,8 @@ func (m *Batches) SizeVT() (n int) {
 	if m.InLane {
 		n += 2
 	}
-	if m.LaneShard != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LaneShard))
+	if m.LaneSection != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LaneSection))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1375,9 +1375,9 @@ func (m *Batches) UnmarshalVT(dAtA []byte) error {
 			m.InLane = bool(v != 0)
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LaneShard", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LaneSection", wireType)
 			}
-			m.LaneShard = 0
+			m.LaneSection = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1387,7 +1387,7 @@ func (m *Batches) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LaneShard |= uint32(b&0x7F) << shift
+				m.LaneSection |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3226,9 +3226,9 @@ func (m *Batches) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.InLane = bool(v != 0)
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LaneShard", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LaneSection", wireType)
 			}
-			m.LaneShard = 0
+			m.LaneSection = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3238,7 +3238,7 @@ func (m *Batches) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LaneShard |= uint32(b&0x7F) << shift
+				m.LaneSection |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

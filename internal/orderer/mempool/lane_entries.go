@@ -42,7 +42,7 @@ func (p *pool) findOrAddReported(digest ledger.Hash, scan *readScan) *entry {
 
 // forwardLaneEntries offers those of entries that travel in a lane by digest, and returns the others.
 func (p *pool) forwardLaneEntries(entries []*entry, isOverdue bool, to ...ledger.NodeID) (others []*entry) {
-	digests := make([][]byte, p.Directory.ShardCount)
+	digests := make([][]byte, p.Directory.ShardCount+1)
 	for _, e := range entries {
 		if e.isInLane {
 			digests[e.Section] = append(digests[e.Section], e.Digest[:]...)
@@ -50,8 +50,8 @@ func (p *pool) forwardLaneEntries(entries []*entry, isOverdue bool, to ...ledger
 			others = append(others, e)
 		}
 	}
-	for shard := range digests {
-		p.sendLaneDigests(shard, digests[shard], isOverdue, to...)
+	for section := range digests {
+		p.sendLaneDigests(section, digests[section], isOverdue, to...)
 	}
 	return others
 }

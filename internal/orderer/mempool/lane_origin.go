@@ -85,10 +85,9 @@ func (m *member) relayBatches(added []*ledger.Batch, received offer) {
 	}
 }
 
-// selectsLane is the choice of the route for a new batch of this origin.
+// selectsLane is the choice of the route for a new batch of this origin. Every voter needs a cross-shard body, so the seats are its lane.
 func (m *member) selectsLane(batch *ledger.Batch) bool {
-	return m.Directory.ShardCount > 1 && m.log.GetDelivered().HasLanes() && batch.Section < m.Directory.ShardCount &&
-		(m.isLarge(&batch.BatchSummary) || m.router.IsBusy())
+	return m.Directory.ShardCount > 1 && m.log.GetDelivered().HasLanes() && (m.isLarge(&batch.BatchSummary) || m.router.IsBusy())
 }
 
 // getLaneCluster returns the cluster of company in this orderer's lane.
@@ -107,26 +106,32 @@ func (m *member) isClusterConnected(cluster ledger.ClusterID) bool {
 	return downCount <= m.Directory.OrdererFaults
 }
 
-// sendLaneDigests offers batches of the lane of shard. A voter that does not hold one fetches its body.
-func (m *member) sendLaneDigests(shard int, digests []byte, isOverdue bool, to ...ledger.NodeID) {
-	m.sendBatches(&wire.Batches{Digests: digests, Overdue: isOverdue, InLane: true, LaneShard: uint32(shard)}, to...)
+// sendLaneDigests offers batches of the lane of section. A voter that does not hold one fetches its body.
+func (m *member) sendLaneDigests(section int, digests []byte, isOverdue bool, to ...ledger.NodeID) {
+	m.sendBatches(&wire.Batches{Digests: digests, Overdue: isOverdue, InLane: true, LaneSection: uint32(section)}, to...)
 }
 
 // offerLaneBatches is offerBatches for the lane. The outbox has uploaded the batches to the other members before the first attempt.
 func (m *Mempool) offerLaneBatches(batches []*ledger.Batch, attempt offerAttempt) {
-	leader, shard, digests := m.log.GetLeader(), m.Self.Cluster().Shard, ledger.JoinDigests(batches)
+	leader, section, digests := m.log.GetLeader(), batches[0].Section, ledger.JoinDigests(batches)
 	own := offer{sender: m.Self, batches: batches, isInLane: true, isOverdue: attempt >= attemptOverdue || m.env.IsLinkDown(leader)}
-	switch {
+	switch seat := m.log.GetCommittee().GetCluster(m.Self.Cluster().Company); {
+	case attempt <= attemptSample && section == m.Directory.ShardCount && seat != m.Self.Cluster():
+		relay := m.selectSpreadRelay(seat, func(ledger.NodeID) bool { return false })
+		m.sendBatches(&wire.Batches{Batches: ledger.EncodeBatches(batches), Fanout: wire.Fanout_FANOUT_TO_RELAY, InLane: true}, relay)
+		if m.peerBatches.isEligible(batches[0]) {
+			m.sendBatches(&wire.Batches{Batches: ledger.EncodeBatches(batches)}, m.clusterPeers...)
+		}
 	case attempt <= attemptSample:
 		own.fanout = wire.Fanout_FANOUT_TO_ALL
 		m.sendBatches(&wire.Batches{Batches: ledger.EncodeBatches(batches), Fanout: own.fanout, InLane: true}, m.clusterPeers...)
 	case own.isOverdue:
-		m.sendLaneDigests(shard, digests, true, m.listOtherVoters()...)
+		m.sendLaneDigests(section, digests, true, m.listOtherVoters()...)
 	case leader != m.Self:
-		m.sendLaneDigests(shard, digests, false, leader)
+		m.sendLaneDigests(section, digests, false, leader)
 	}
 	if attempt == attemptSample {
-		m.sendLaneDigests(shard, digests, true, m.listOwnVoters()...)
+		m.sendLaneDigests(section, digests, true, m.listOwnVoters()...)
 	}
 	m.addOffer(own)
 }

@@ -177,7 +177,7 @@ func (m *Mempool) CanLaneReport(shard int, height uint64) bool {
 func (m *Mempool) NoteFetchedBatches(batches []*ledger.Batch) {
 	now := m.env.Now()
 	for _, batch := range batches {
-		if origin := batch.Origin; origin.Cluster().Company != m.Self.Cluster().Company && timing.GetRemaining(lanes.MissNoticePeriod, m.notifiedAt[origin], now) == 0 {
+		if origin := batch.Origin; origin.Cluster() != m.Self.Cluster() && timing.GetRemaining(lanes.MissNoticePeriod, m.notifiedAt[origin], now) == 0 {
 			m.notifiedAt[origin] = now
 			m.sendLaneMessage(&wire.LaneMessage{Body: &wire.LaneMessage_MissedBatch{MissedBatch: true}}, origin)
 		}

@@ -57,11 +57,11 @@ func (m *Mempool) fetchOfferedBodies(received offer, missingDigests []byte) {
 	}
 	// A voter may hold a batch only through its lane. An orderer of that lane has the body.
 	holder := offerer
-	if received.isInLane && offerer.Cluster().Shard != received.laneShard {
-		if holder = (ledger.ClusterID{Company: offerer.Cluster().Company, Shard: received.laneShard}).Orderer(offerer.Index()); holder == m.Self {
+	if received.isInLane && received.laneSection < m.Directory.ShardCount && offerer.Cluster().Shard != received.laneSection {
+		if holder = (ledger.ClusterID{Company: offerer.Cluster().Company, Shard: received.laneSection}).Orderer(offerer.Index()); holder == m.Self {
 			holder = offerer
 		}
-		request.Sources = consensus.ListBodySources(m.Directory.Parameters, m.Self, received.laneShard, []ledger.NodeID{offerer})
+		request.Sources = consensus.ListBodySources(m.Directory.Parameters, m.Self, received.laneSection, []ledger.NodeID{offerer})
 	}
 	// Neither a silent offerer nor a silent peer with a claim may have the leader blamed for a batch.
 	if m.log.GetLeader() == m.Self {

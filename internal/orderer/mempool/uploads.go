@@ -77,7 +77,7 @@ func (o *outbox) uploadBatch(sent *sentBatch) {
 
 // selectDestination returns the cluster of company that gets the copy of sent. The seat replaces a lane's cluster that cannot report.
 func (o *outbox) selectDestination(sent *sentBatch, company ledger.CompanyID) ledger.ClusterID {
-	if lane := o.getLaneCluster(company); sent.isInLane && o.isClusterConnected(lane) {
+	if lane := o.getLaneCluster(company); sent.isInLane && sent.Section < o.Directory.ShardCount && o.isClusterConnected(lane) {
 		return lane
 	}
 	return o.log.GetCommittee().GetCluster(company)

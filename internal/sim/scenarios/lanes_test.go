@@ -302,7 +302,7 @@ func TestPartialLaneCopiesAreRepaired(t *testing.T) {
 						}
 					}
 					s.runFor(20 * time.Millisecond)
-					overdue := &wire.Batches{Digests: digest[:], Overdue: true, InLane: true, LaneShard: uint32(z.ID.Cluster().Shard)}
+					overdue := &wire.Batches{Digests: digest[:], Overdue: true, InLane: true, LaneSection: uint32(z.ID.Cluster().Shard)}
 					if !reachesLeader {
 						z.Inject(&wire.Message{Collection: uint64(collection.ID), Body: &wire.Message_Batches{Batches: overdue}}, z.ListOtherVoters(collection)...)
 					}
@@ -354,4 +354,32 @@ func TestLaneBatchesCrossEachSlowLinkOnce(t *testing.T) {
 		s.requireTrue(load.rejectionCount == 0 && countBytes() < neededBytes*5/4,
 			"%d rejections, and the uplinks carried %d bytes, of %d needed", load.rejectionCount, countBytes(), neededBytes)
 	})
+}
+
+// Every voter needs a cross-shard body. In a busy collection it gets that from the origin's relay, and not from the leader.
+func TestBusyCrossShardBatchesBypassTheLeader(t *testing.T) {
+	runLaneScenario(t, func(s *scenario, collection *ledger.Collection) {
+		s.BusyBytesPerSecond = 1
+		s.startNodes()
+		runCrossLoad := func() (transactions []*sim.Transaction) {
+			for range 20 {
+				for company := range ledger.CompanyID(4) {
+					transactions = append(transactions, s.submitAdd(company+1, collection, 0, 1))
+				}
+				s.runFor(50 * time.Millisecond)
+			}
+			return transactions
+		}
+		s.awaitMaxLatency(runCrossLoad())
+		repairCount := s.countMessages(func(_, _ ledger.NodeID, message *wire.Message) bool {
+			return len(message.GetProposal().GetBatches()) > 0 || message.GetBatchFetch() != nil
+		})
+		s.requireLaneLatency(runCrossLoad(), maxLaneLatency)
+		s.requireTrue(*repairCount == 0, "%d proposals had bodies, or voters fetched them", *repairCount)
+		leader := s.GetNode(s.getLeader(collection, 1))
+		leader.Crash(sim.KillProcess)
+		s.AvoidedOrderers = []ledger.NodeID{leader.ID}
+		s.requireLaneLatency(runCrossLoad(), time.Second)
+		s.restartNodes()
+	}, "a+b+c+d")
 }
