@@ -72,19 +72,6 @@ func (m *Mempool) fetchOfferedBodies(received offer, missingDigests []byte) {
 	}
 }
 
-// closeLaneFetches ends the fetches of offered batches that are now reported or ordered. The copy that a relay
-// receives ends the fetch of a body by itself, but a voter never receives the copies for its company's other clusters.
-func (m *Mempool) closeLaneFetches() {
-	if len(m.laneFetches) == 0 {
-		return
-	}
-	// Closing one can commit a block, and so call this function again.
-	fetches, ancestors := m.laneFetches, m.getCommittedChain()
-	m.laneFetches = nil
-	fetches = slices.DeleteFunc(fetches, func(closeIfHeld func(chain) bool) bool { return closeIfHeld(ancestors) })
-	m.laneFetches = append(m.laneFetches, fetches...)
-}
-
 func (m *Mempool) openOfferDemand(offerer ledger.NodeID, offered *offeredBodies, request bodies.Request, isInLane bool) {
 	var demand *bodies.Demand
 	heldBytes, isClosed := 0, false
