@@ -29,6 +29,21 @@ A prototype without repair measured these costs at the busiest orderer, per tran
 | A peer names a body by its digest | By its index in the block | Voters now store different parts of one block. The index stayed only an optimization, so it was removed |
 | Relays and reports leave at once, and then at most every 3 and 4 ms | A fixed delay, as in the prototype | A lone large batch need not wait |
 | The busy threshold is a rate in block time | Bytes per block | It does not depend on the block interval, and a follower that catches up measures the same value |
+| Cross-shard batches of a busy collection go from the origin to a relay in each seat | Lanes divide their verification | Every cluster executes them, so every seat needs the body anyway. Dividing the verification is not built |
+| A voter other than the leader waits 40 ms before it fetches an offered batch | It fetches at once | An offer overtakes the reports. In the second after a leader's failure, fetches fell from 1,970 to 1,101, and the p99 from 422 to 361 ms |
+
+## Results
+
+These are from the simulator, with 8 members, 4 shards, its CPU model of two cores and one seed. They compare the routes and predict no real rate.
+
+| Load | Format | Median and p99, ms | Cores of the busiest orderer |
+|---|---|---|---|
+| 10,000 single-shard tx/s | 4 | 163; 217 | 0.48 |
+| | 5 | About 90; 150 | 0.14 |
+| 3,600 cross-shard tx/s | 4 | 128; 182 | 0.37 |
+| | 5 | 88; 142 | 0.25 |
+
+With real processes, 4 members and 2 shards at an offered 8,000 tx/s, the busiest orderer used 14 µs and sent 511 bytes per transaction, against 30 µs and 1,455 bytes in v0.4.0. That is one run each, on four saturated cores.
 
 ## Wrong guesses
 
