@@ -34,3 +34,9 @@ The sample is seeded with a later block's log time, so a client cannot pick keys
 - A fetched base can be newer than the horizon at which a dependent still reads. Such a read now waits like one of missing history.
 
 `TestPagesAndBasesDoNotDependOnInstalledBase` compares pages and roots between a store that installs no base, one that installs each, and one that installs every other, at every step of the rewrite.
+
+## Review (model-written)
+
+A scan's page said that it held since its newest visible version, which no longer included an expired tombstone. If one shard answered the first round more than a retention after another,
+the reader used that page at the other's position, and silently omitted the records that were deleted in between. A page now holds no earlier than the expiry, so that scan ends with `history_pruned`.
+Reading found no path on which a condition, a dependent's read or an added member depends on an expired tombstone.

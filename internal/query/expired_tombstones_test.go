@@ -148,3 +148,22 @@ func TestDeletedKeysLeaveScansAndBases(t *testing.T) {
 		l.installBase(base)
 	}
 }
+
+// A shard that was down for longer than the retention answers the first round after the others' horizon has left the retention.
+func TestScanPageWithoutExpiredTombstoneHoldsAtNoEarlierPosition(t *testing.T) {
+	l := newLedgerWithGenesis(t, 0)
+	l.addBlock(transaction{writes: map[string][]byte{"job/1": []byte("open")}})
+	otherHorizon := l.position
+	l.addBlock(transaction{writes: map[string][]byte{"job/1": nil}})
+	expiry := snapshot.TombstoneExpiry{{Height: l.height, Position: l.position}}
+	l.addBlock(transaction{})
+	for _, isReversed := range []bool{false, true} {
+		reader := query.NewScanReader(query.Scope{ShardCount: 2}, []byte("job/"), nil)
+		reader.IsReversed = isReversed
+		latePage, _ := l.answerWithExpiry(reader.BuildQueries()[0], expiry, 2)
+		require.Value(reader.AddAnswers([]query.Answer{{Page: latePage}, {Page: &wire.QueryPage{Horizon: otherHorizon, IsReversed: isReversed}}}))
+		if len(reader.BuildQueries()) == 0 {
+			t.Errorf("isReversed %t: the scan at position %d is complete without the record that existed there", isReversed, *reader.Position)
+		}
+	}
+}

@@ -148,6 +148,8 @@ func (p *pageBuilder) answerQuery(query *wire.Query) (err error) {
 	case *wire.Query_Get:
 		err = p.answerGet(kind.Get.GetKeys())
 	case *wire.Query_Scan:
+		// The record of an expired tombstone existed at an earlier position.
+		p.page.StableSince = p.TombstoneExpiry.GetPosition()
 		if p.HasReverseScans && isReversed(kind.Scan) {
 			return p.answerReverseScan(kind.Scan.GetPrefix(), kind.Scan.GetStart())
 		}
