@@ -30,3 +30,11 @@ Keys named by the file's digest need two passes over the input, and tell everyon
 | 16 | 2.9, 2.9 | 257 |
 
 Storing it took 1.6 s. On a cluster with f=g=h=0, one run stored 1 GiB in 16 s with 288 MB of resident memory, and fetched it in 22 s with 124 MB. A faster read needs a larger query budget, or chunks on all shards, whose writes would then be cross-shard transactions with the state record.
+
+## Review (model-written)
+
+Two combinations failed, and each has a subtest of `TestLoadsAndFiles`:
+
+- **A repeated put after a purge stored the content again.** Only its last transaction met the idempotency key, so the chunks reached the history and the feed under a new upload. A put of several chunks now looks up its outcome first.
+  A purge that completes between that lookup and the next transaction, with a first attempt that was still in flight, remains possible; purging again erases the copy.
+- **A loaded export had only damaged files.** A read refused chunks that were newer than their manifest, and a load writes them in the order of keys. The sizes and the digest now decide alone.

@@ -77,7 +77,7 @@ func (f *File) WriteContent(ctx context.Context, output io.Writer) error {
 			return result.err
 		}
 		chunk := result.chunk
-		if chunk.Position > f.Position || int64(len(chunk.Data)) != min(chunkBytes, f.Size-int64(index)*chunkBytes) {
+		if int64(len(chunk.Data)) != min(chunkBytes, f.Size-int64(index)*chunkBytes) {
 			return fmt.Errorf("%w: chunk %d was changed, deleted or purged at position %d", ErrDamaged, index, chunk.Position)
 		}
 		if digest.Write(chunk.Data); index == chunkCount-1 {

@@ -60,8 +60,10 @@ func Put(ctx context.Context, c *client.Client, options Options, content io.Read
 		return nil, err
 	}
 	var operations []client.Operation
+	var mayBeOpen bool
 	if len(first) == chunkBytes {
-		operations, err = append(operations, client.RequireEquals(u.formatStateKey(), openState.encode())), w.putChunks(ctx, u, first, chunks)
+		operations = append(operations, client.RequireEquals(u.formatStateKey(), openState.encode()))
+		mayBeOpen, err = w.putChunksOnce(ctx, u, first, chunks)
 	} else if len(first) > 0 {
 		operations = append(operations, client.Put(u.formatChunkKey(0), first))
 	}
@@ -81,7 +83,7 @@ func Put(ctx context.Context, c *client.Client, options Options, content io.Read
 			return nil, err
 		}
 	}
-	if len(first) == chunkBytes {
+	if mayBeOpen {
 		abortContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
 		defer cancel()
 		_ = w.deleteUpload(abortContext, u, uploadState{stageOpen, min(chunkCount, maxChunkCount)})
@@ -115,6 +117,32 @@ func (r *chunkReader) readChunk() ([]byte, error) {
 		err = ErrTooLarge
 	}
 	return chunk.Bytes(), err
+}
+
+// putChunksOnce is putChunks, unless the idempotency key has an outcome. It then only reads chunks to their end,
+// since a purge may have erased that content. mayBeOpen is false if it has sent nothing.
+func (w writer) putChunksOnce(ctx context.Context, u upload, first []byte, chunks *chunkReader) (mayBeOpen bool, _ error) {
+	hasOutcome, err := w.hasOutcome(ctx)
+	if err == nil && !hasOutcome {
+		return true, w.putChunks(ctx, u, first, chunks)
+	}
+	for chunk := first; err == nil && len(chunk) == chunkBytes; {
+		chunk, err = chunks.readChunk()
+	}
+	return false, err
+}
+
+func (w writer) hasOutcome(ctx context.Context) (bool, error) {
+	if w.options.IdempotencyKey == "" {
+		return false, nil
+	}
+	ctx, cancel := w.LimitContext(ctx)
+	defer cancel()
+	outcome, err := w.Client.GetOutcome(ctx, w.Collection, w.deriveIdempotencyKey())
+	if errors.Is(err, client.ErrHistoryPruned) {
+		return true, nil
+	}
+	return err == nil && len(outcome.Executions) > 0, err
 }
 
 // putChunks opens u, and stores first and the rest of chunks.

@@ -159,15 +159,9 @@ func (d *deployment) testRepeatedPutKeepsLaterFile(t *testing.T) {
 
 func (d *deployment) testDamagedFileIsDetected(t *testing.T) {
 	require.Value(d.putFile(t, "damaged", "", bytes.NewReader(drawContent(2*chunkBytes))))
-	manifest := d.scanRecords(t, "damaged", nil)["damaged"]
 	for key := range d.scanRecords(t, "damaged/.file/chunk/", nil) {
 		d.putRecord(t, key, drawContent(chunkBytes))
 	}
-	if content, err := d.getFile(t, "damaged", nil); !errors.Is(err, attachment.ErrDamaged) || len(content) > 0 {
-		t.Errorf("after a change of the chunks: %d bytes and the error %v, expected none and ErrDamaged", len(content), err)
-	}
-	// Only the digest shows the change once the manifest is the newest record again.
-	d.putRecord(t, "damaged", []byte(manifest))
 	if content, err := d.getFile(t, "damaged", nil); !errors.Is(err, attachment.ErrDamaged) || len(content) == 2*chunkBytes {
 		t.Errorf("%d bytes and the error %v, expected incomplete content and ErrDamaged", len(content), err)
 	}
@@ -175,6 +169,12 @@ func (d *deployment) testDamagedFileIsDetected(t *testing.T) {
 	d.requireCommand(t, 1, "another SHA-256", "file", "get", collection, "damaged", outputPath)
 	if content := require.Value(os.ReadFile(outputPath)); string(content) != "earlier" {
 		t.Errorf("the failed command left %d bytes", len(content))
+	}
+	for key := range d.scanRecords(t, "damaged/.file/chunk/", nil) {
+		d.putRecord(t, key, nil)
+	}
+	if content, err := d.getFile(t, "damaged", nil); !errors.Is(err, attachment.ErrDamaged) || len(content) > 0 {
+		t.Errorf("with empty chunks: %d bytes and the error %v, expected none and ErrDamaged", len(content), err)
 	}
 }
 
@@ -200,6 +200,33 @@ func (d *deployment) testPurgeErasesEveryUpload(t *testing.T) {
 		for _, at := range []*uint64{&replaced.Position, &position, nil} {
 			if records := d.scanRecords(t, key, at); len(records) > 0 {
 				t.Fatalf("%d records remain readable", len(records))
+			}
+		}
+	}
+}
+
+// An export is in the order of keys, so its load writes each manifest before the chunks.
+func (d *deployment) testLoadedExportHasItsFiles(t *testing.T) {
+	content, exportPath := drawContent(4*chunkBytes+1), filepath.Join(t.TempDir(), "export.jsonl")
+	require.Value(d.putFile(t, "exported", "", bytes.NewReader(content)))
+	d.requireCommand(t, 0, "", "export", collection, exportPath)
+	d.requireCommand(t, 0, "Deleted", "file", "delete", collection, "exported")
+	d.requireCommand(t, 0, "Loaded", "load", collection, exportPath)
+	d.requireFile(t, "exported", nil, content)
+}
+
+func (d *deployment) testRepeatedPutStoresNoPurgedContent(t *testing.T) {
+	purger := harness.OpenClient(t, d.purgerPath)
+	for _, size := range []int{10, chunkBytes + 10} {
+		key, content := fmt.Sprint("erased", size), drawContent(size)
+		require.Value(d.putFile(t, key, "upload", bytes.NewReader(content)))
+		purgePosition := require.Value(attachment.Purge(newContext(t), purger, attachment.Options{Collection: collection, Key: key}))
+		if _, err := d.putFile(t, key, "upload", bytes.NewReader(content)); !strings.Contains(fmt.Sprint(err), "idempotency_key_reused") {
+			t.Errorf("the repetition of %d bytes returned %v, expected a refusal", size, err)
+		}
+		for position := require.Value(d.client.GetPosition(newContext(t), collection)); position >= purgePosition; position-- {
+			if records := d.scanRecords(t, key, &position); len(records) > 0 {
+				t.Fatalf("the repetition of %d bytes has stored %d records at position %d, after the purge at %d", size, len(records), position, purgePosition)
 			}
 		}
 	}

@@ -34,6 +34,7 @@ func TestLoadsAndFiles(t *testing.T) {
 	harness.RunCommand(t, "client", "issue", "--dir", directory, "--name", "privacy", "--role", "purger", "--output", d.purgerPath)
 	d.StartNodes(d.Nodes...)
 	d.client = harness.OpenClient(t, d.GetClientProfilePath(collection, 0))
+	t.Run("loaded export", d.testLoadedExportHasItsFiles)
 	t.Run("load command", d.testLoadCommand)
 	t.Run("resumed load", d.testResumedLoadKeepsLaterWrites)
 	t.Run("file sizes", d.testFileSizes)
@@ -42,6 +43,7 @@ func TestLoadsAndFiles(t *testing.T) {
 	t.Run("repeated put", d.testRepeatedPutKeepsLaterFile)
 	t.Run("damaged file", d.testDamagedFileIsDetected)
 	t.Run("purge", d.testPurgeErasesEveryUpload)
+	t.Run("repeated put after a purge", d.testRepeatedPutStoresNoPurgedContent)
 }
 
 func newContext(t *testing.T) context.Context {
