@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -114,7 +115,13 @@ func (s *evaluationState) joinManifest(manifest *Snapshot) bool {
 }
 
 func (r *evaluationReader) readContractRecords(ctx context.Context, at *uint64, keys ...string) (*Snapshot, error) {
-	snapshot, err := r.owner.GetAt(ctx, Query{Collection: r.source.Name, Via: r.selection.Via, At: at, readsMessages: true}, keys...)
+	selection := Query{Collection: r.source.Name, Via: r.selection.Via, At: at, readsMessages: true}
+	if cmp.Or(selection.Via, r.source.Name) != r.source.Name {
+		if selection.dependencyCredential = r.owner.identity.EncodeCredential(r.source.Collection, time.Now()); selection.dependencyCredential == nil {
+			return nil, &QueryError{Reason: ReasonUnauthorized, Cause: fmt.Errorf("the contracts of %q need a valid profile with that collection as a scope of its own", r.source.Name)}
+		}
+	}
+	snapshot, err := r.owner.GetAt(ctx, selection, keys...)
 	if failure, isQuery := errors.AsType[*QueryError](err); isQuery && failure.Reason == ReasonMalformed && failure.Cause == nil {
 		return nil, newInvalidQueryError(errContractsNotQueryable)
 	}

@@ -104,6 +104,8 @@ type Query struct {
 
 	// readsMessages selects the system records: those of messages between collections, and of contracts.
 	readsMessages bool
+	// dependencyCredential is the client's credential for Collection, if the query reads that one's contracts through Via.
+	dependencyCredential []byte
 }
 
 // Snapshot holds records as of Position.

@@ -30,6 +30,8 @@ type queryRun struct {
 	scope          query.Scope
 	pageTimeout    time.Duration
 	readsMessages  bool
+	// dependencyCredential is that of Query.
+	dependencyCredential []byte
 	// firstCredentialIndex is submission.Draft.FirstCredentialIndex.
 	firstCredentialIndex int
 	// subject identifies the query in its cursors, and cursor is nil at its start.
@@ -43,7 +45,8 @@ type queryRun struct {
 
 // startQuery checks selection. kind and argument, a key or a prefix, tell the queries of a collection apart.
 func (c *Client) startQuery(selection Query, kind, argument string) (*queryRun, error) {
-	run := &queryRun{owner: c, pageTimeout: selection.PageTimeout, readsMessages: selection.readsMessages, subject: kind + " " + selection.Collection + " " + argument}
+	run := &queryRun{owner: c, pageTimeout: selection.PageTimeout, subject: kind + " " + selection.Collection + " " + argument}
+	run.readsMessages, run.dependencyCredential = selection.readsMessages, selection.dependencyCredential
 	var err error
 	if run.source, err = c.findCollection(selection.Collection); err == nil {
 		if run.target = run.source; selection.Via != "" {
@@ -182,7 +185,7 @@ func (r *queryRun) startPage(ctx context.Context, request *wire.Query) (awaitedC
 	// The unique key keeps an orderer from passing off the reply to an earlier, equal query.
 	body := &wire.Transaction{IdempotencyKey: []byte(NewIdempotencyKey()), Query: request}
 	if r.readsMessages {
-		body.Inspection = &wire.Inspection{}
+		body.Inspection = contract.NewContractInspection(r.dependencyCredential)
 	}
 	transaction, err := contract.Parse(wire.Encode(body))
 	if err != nil {

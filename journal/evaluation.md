@@ -13,4 +13,5 @@ hold at the lower of their two positions unless one was written in between, so a
 - An `Inspection` as a fallback in format 4 would be a second path that contacts the partners although the caller passed `--via`. A company can approve format 5 for its private collection alone.
 - Taking the client's clock for a past position would give a wrong expiry silently. No query returns the time of an arbitrary position, so such a call needs `--time`.
 
-**Cost.** A profile that may read a dependency can now read its contracts' sources too.
+**Review (model-written).** The first version let every profile that may read a dependency's records read its sources and pending proposals, which only that collection's own clients could before.
+A submission has one credential, so the get now carries the signer's credential for the dependency, at the cost of one signature check. A flag in the first credential would have needed every profile to be reissued.

@@ -28,6 +28,21 @@ func selectsContractRecords(query *wire.Query) bool {
 	})
 }
 
+// NewContractInspection returns the Inspection of such a get. dependencyCredential is nil unless it reads a dependency.
+func NewContractInspection(dependencyCredential []byte) *wire.Inspection {
+	inspection := &wire.Inspection{}
+	inspection.ProtoReflect().SetUnknown(wire.Encode(&wire.DependencyInspection{Credential: dependencyCredential}))
+	return inspection
+}
+
+func getDependencyCredential(inspection *wire.Inspection) []byte {
+	var decoded wire.DependencyInspection
+	if decoded.UnmarshalVTUnsafe(inspection.ProtoReflect().GetUnknown()) != nil {
+		return nil
+	}
+	return decoded.Credential
+}
+
 // CheckCallSizes applies the limits that executors enforce outside a call of the named contract, to a transaction with only that call.
 func CheckCallSizes(name string, loadedBytes, writtenBytes int, value []byte, events []script.Event) error {
 	resultBytes := len(value)

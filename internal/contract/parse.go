@@ -125,7 +125,7 @@ func (t *Transaction) checkKind() error {
 		t.Inspection, t.UsesMessages = nil, true
 	}
 	if t.Query != nil && t.Inspection != nil && selectsContractRecords(t.Query) {
-		t.Inspection, t.QueriesContracts = nil, true
+		t.Inspection, t.QueriesContracts, t.DependencyCredential = nil, true, getDependencyCredential(t.Inspection)
 	}
 	kindCount := 0
 	for _, isSet := range [...]bool{

@@ -56,6 +56,8 @@ type Transaction struct {
 	UsesMessages bool
 	// QueriesContracts is set if Query reads the manifest or sources.
 	QueriesContracts bool
+	// DependencyCredential is the unverified wire.DependencyInspection.Credential of such a query.
+	DependencyCredential []byte
 	// NeedsDiscovery is set by a client whose calls permit prefixes. Parse does not set it.
 	NeedsDiscovery bool
 	// HasPurge is set if one of Keys is purged.

@@ -73,6 +73,14 @@ func (i *Identity) ListCredentials(collection *ledger.Collection, now time.Time)
 	return indexes
 }
 
+// EncodeCredential returns the first of ListCredentials as a read-only wire.SignedCredential, or nil.
+func (i *Identity) EncodeCredential(collection *ledger.Collection, now time.Time) []byte {
+	if indexes := i.ListCredentials(collection, now); len(indexes) > 0 {
+		return i.credentials[indexes[0]].encoded
+	}
+	return nil
+}
+
 // DescribeCaller returns the client name and the roles that a contract in collection sees, or none without a credential for it.
 func (i *Identity) DescribeCaller(collection *ledger.Collection, now time.Time) (clientName string, roles []string) {
 	if indexes := i.ListCredentials(collection, now); len(indexes) > 0 {

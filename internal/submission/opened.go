@@ -1,6 +1,7 @@
 package submission
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -183,6 +184,8 @@ func (o *Opened) Admit(index int, header *ledger.Header) wire.Reason {
 		return wire.Reason_REASON_UNAUTHORIZED
 	case header.HasRemoved(ledger.CompanyID(envelope.Company)), !o.IsInScope(index, header), !o.credential.isValidAt(blockSeconds):
 		return wire.Reason_REASON_UNAUTHORIZED
+	case transaction.QueriesContracts && transaction.Query.Collection != 0 && !o.canInspectDependency(transaction, blockSeconds):
+		return wire.Reason_REASON_UNAUTHORIZED
 	case transaction.Revocation != nil && !IsRevocationBy(o.opener.directory.FindCompany(ledger.CompanyID(envelope.Company)), transaction.Revocation):
 		return wire.Reason_REASON_UNAUTHORIZED
 	}
@@ -192,6 +195,17 @@ func (o *Opened) Admit(index int, header *ledger.Header) wire.Reason {
 		return wire.Reason_REASON_MISPLACED
 	}
 	return checkDependencyReads(transaction, envelope, header)
+}
+
+// canInspectDependency reports whether the signer is a client of the dependency whose contracts transaction queries.
+// The right to read its records from another collection does not cover those.
+func (o *Opened) canInspectDependency(transaction *contract.Transaction, blockSeconds int64) bool {
+	if o.credential.Collection == 0 {
+		return true
+	}
+	shown, err := parseCredential(transaction.DependencyCredential)
+	return err == nil && shown.Collection == transaction.Query.Collection && shown.Company == o.credential.Company &&
+		bytes.Equal(shown.PublicKey, o.credential.PublicKey) && shown.isValidAt(blockSeconds) && shown.buildVerifier(o.opener.directory) != nil
 }
 
 // checkDependencyReads compares the collections that transaction reads with envelope's minimums and header's vector.

@@ -3,6 +3,7 @@ package submission_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/crypto"
@@ -107,6 +108,42 @@ func TestQueryOfContractsNeedsFormat5AndAGrant(t *testing.T) {
 		permissions := &wire.Permissions{HasPrefixLimit: true, Grants: []*wire.Grant{test.grant}}
 		if actual := f.admitWithPermissions(permissions, slices.Clone[[]byte], get, test.format); actual != test.expected {
 			t.Errorf("grant %v in format %d: got %s, expected %s", test.grant, test.format, actual, test.expected)
+		}
+	}
+}
+
+func TestQueryOfDependencyContractsNeedsCredentialForIt(t *testing.T) {
+	f := newFixture(t)
+	var own wire.SignedCredential
+	var fields wire.Credential
+	require.NoError(t, own.UnmarshalVT(f.identity.EncodeCredential(f.pair, time.Now())))
+	require.NoError(t, fields.UnmarshalVT(own.Credential))
+	issueCredential := func(issuer ledger.CompanyID, company uint32, notAfter int64) []byte {
+		authority := require.Value(f.Directory.Suite.NewSigner(f.consortium.GetMember(issuer).AuthoritySeed))
+		return wire.Encode(submission.IssueCredential(authority, &wire.Credential{Company: company, PublicKey: fields.PublicKey, Collection: fields.Collection, NotAfter: notAfter}))
+	}
+	for name, test := range map[string]struct {
+		credential []byte
+		expected   wire.Reason
+	}{
+		"its own":              {wire.Encode(&own), admitted},
+		"none":                 {nil, unauthorized},
+		"another collection's": {f.identity.EncodeCredential(f.all, time.Now()), unauthorized},
+		"another client's":     {f.newIdentity(maker, &wire.Credential{}).EncodeCredential(f.pair, time.Now()), unauthorized},
+		"an expired one":       {issueCredential(maker, fields.Company, 1), unauthorized},
+		"a forged one":         {issueCredential(maker+1, fields.Company, fields.NotAfter), unauthorized},
+		"another company's":    {issueCredential(maker+1, fields.Company+1, fields.NotAfter), unauthorized},
+	} {
+		draft := f.newDraft(require.Value(contract.Parse(wire.Encode(&wire.Transaction{
+			IdempotencyKey: []byte("k"), Inspection: contract.NewContractInspection(test.credential),
+			Query: &wire.Query{Collection: uint64(f.pair.ID), Kind: &wire.Query_Get{Get: &wire.GetQuery{Keys: [][]byte{[]byte(contract.ManifestKey)}}}},
+		}))))
+		draft.Cluster.Shard, draft.Minimums = 0, []*wire.MinimumPosition{{Collection: uint64(f.pair.ID)}}
+		header := newHeader()
+		header.FormatVersion, header.Dependencies = ledger.Format5.Encode(), f.private.Dependencies
+		sealed := require.Value(f.identity.Seal(f.session, draft))
+		if actual := f.Openers[f.private.ID].Open(require.Value(ledger.ParseSubmission(f.private, sealed.Encoded))).Admit(0, header); actual != test.expected {
+			t.Errorf("with the credential %q: got %s, expected %s", name, actual, test.expected)
 		}
 	}
 }

@@ -248,6 +248,53 @@ func (x *Inspection) GetSourceDigest() []byte {
 	return nil
 }
 
+// DependencyInspection is the encoding of the Inspection that comes with a get of a dependency's contracts. It is a
+// separate message because the formats before 5 must skip its field, whatever the wire type.
+type DependencyInspection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The signer's encoded SignedCredential for that dependency.
+	Credential    []byte `protobuf:"bytes,2,opt,name=credential,proto3" json:"credential,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DependencyInspection) Reset() {
+	*x = DependencyInspection{}
+	mi := &file_cordon_v1_contract_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DependencyInspection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DependencyInspection) ProtoMessage() {}
+
+func (x *DependencyInspection) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_contract_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DependencyInspection.ProtoReflect.Descriptor instead.
+func (*DependencyInspection) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DependencyInspection) GetCredential() []byte {
+	if x != nil {
+		return x.Credential
+	}
+	return nil
+}
+
 // ContractManifest lists the contracts of a collection. Every shard stores it.
 type ContractManifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -269,7 +316,7 @@ type ContractManifest struct {
 
 func (x *ContractManifest) Reset() {
 	*x = ContractManifest{}
-	mi := &file_cordon_v1_contract_proto_msgTypes[3]
+	mi := &file_cordon_v1_contract_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +328,7 @@ func (x *ContractManifest) String() string {
 func (*ContractManifest) ProtoMessage() {}
 
 func (x *ContractManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_contract_proto_msgTypes[3]
+	mi := &file_cordon_v1_contract_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +341,7 @@ func (x *ContractManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContractManifest.ProtoReflect.Descriptor instead.
 func (*ContractManifest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{3}
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ContractManifest) GetContracts() []*ContractEntry {
@@ -360,7 +407,7 @@ type SignerDeparture struct {
 
 func (x *SignerDeparture) Reset() {
 	*x = SignerDeparture{}
-	mi := &file_cordon_v1_contract_proto_msgTypes[4]
+	mi := &file_cordon_v1_contract_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +419,7 @@ func (x *SignerDeparture) String() string {
 func (*SignerDeparture) ProtoMessage() {}
 
 func (x *SignerDeparture) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_contract_proto_msgTypes[4]
+	mi := &file_cordon_v1_contract_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +432,7 @@ func (x *SignerDeparture) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignerDeparture.ProtoReflect.Descriptor instead.
 func (*SignerDeparture) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{4}
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SignerDeparture) GetAddress() []byte {
@@ -443,7 +490,7 @@ type ApprovalBase struct {
 
 func (x *ApprovalBase) Reset() {
 	*x = ApprovalBase{}
-	mi := &file_cordon_v1_contract_proto_msgTypes[5]
+	mi := &file_cordon_v1_contract_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +502,7 @@ func (x *ApprovalBase) String() string {
 func (*ApprovalBase) ProtoMessage() {}
 
 func (x *ApprovalBase) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_contract_proto_msgTypes[5]
+	mi := &file_cordon_v1_contract_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +515,7 @@ func (x *ApprovalBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalBase.ProtoReflect.Descriptor instead.
 func (*ApprovalBase) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ApprovalBase) GetCompany() uint32 {
@@ -510,7 +557,7 @@ type ContractEntry struct {
 
 func (x *ContractEntry) Reset() {
 	*x = ContractEntry{}
-	mi := &file_cordon_v1_contract_proto_msgTypes[6]
+	mi := &file_cordon_v1_contract_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +569,7 @@ func (x *ContractEntry) String() string {
 func (*ContractEntry) ProtoMessage() {}
 
 func (x *ContractEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_contract_proto_msgTypes[6]
+	mi := &file_cordon_v1_contract_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +582,7 @@ func (x *ContractEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContractEntry.ProtoReflect.Descriptor instead.
 func (*ContractEntry) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ContractEntry) GetName() string {
@@ -584,7 +631,7 @@ type NamedMember struct {
 
 func (x *NamedMember) Reset() {
 	*x = NamedMember{}
-	mi := &file_cordon_v1_contract_proto_msgTypes[7]
+	mi := &file_cordon_v1_contract_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +643,7 @@ func (x *NamedMember) String() string {
 func (*NamedMember) ProtoMessage() {}
 
 func (x *NamedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_contract_proto_msgTypes[7]
+	mi := &file_cordon_v1_contract_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +656,7 @@ func (x *NamedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedMember.ProtoReflect.Descriptor instead.
 func (*NamedMember) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NamedMember) GetCompany() uint32 {
@@ -647,7 +694,7 @@ type ContractVersion struct {
 
 func (x *ContractVersion) Reset() {
 	*x = ContractVersion{}
-	mi := &file_cordon_v1_contract_proto_msgTypes[8]
+	mi := &file_cordon_v1_contract_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +706,7 @@ func (x *ContractVersion) String() string {
 func (*ContractVersion) ProtoMessage() {}
 
 func (x *ContractVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_contract_proto_msgTypes[8]
+	mi := &file_cordon_v1_contract_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +719,7 @@ func (x *ContractVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContractVersion.ProtoReflect.Descriptor instead.
 func (*ContractVersion) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ContractVersion) GetNumber() uint64 {
@@ -740,7 +787,7 @@ type PendingApproval struct {
 
 func (x *PendingApproval) Reset() {
 	*x = PendingApproval{}
-	mi := &file_cordon_v1_contract_proto_msgTypes[9]
+	mi := &file_cordon_v1_contract_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +799,7 @@ func (x *PendingApproval) String() string {
 func (*PendingApproval) ProtoMessage() {}
 
 func (x *PendingApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_contract_proto_msgTypes[9]
+	mi := &file_cordon_v1_contract_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +812,7 @@ func (x *PendingApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingApproval.ProtoReflect.Descriptor instead.
 func (*PendingApproval) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PendingApproval) GetCompany() uint32 {
@@ -816,7 +863,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_cordon_v1_contract_proto_msgTypes[10]
+	mi := &file_cordon_v1_contract_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +875,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_contract_proto_msgTypes[10]
+	mi := &file_cordon_v1_contract_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +888,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_contract_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Event) GetContract() string {
@@ -884,10 +931,14 @@ const file_cordon_v1_contract_proto_rawDesc = "" +
 	"\ttentative\x18\x03 \x01(\bR\ttentative\x120\n" +
 	"\x11reviewed_position\x18\x04 \x01(\x04H\x00R\x10reviewedPosition\x88\x01\x01\x12#\n" +
 	"\rbase_position\x18\x05 \x01(\x04R\fbasePositionB\x14\n" +
-	"\x12_reviewed_position\"1\n" +
+	"\x12_reviewed_position\"7\n" +
 	"\n" +
 	"Inspection\x12#\n" +
-	"\rsource_digest\x18\x01 \x01(\fR\fsourceDigest\"\xcc\x02\n" +
+	"\rsource_digest\x18\x01 \x01(\fR\fsourceDigestJ\x04\b\x02\x10\x03\"6\n" +
+	"\x14DependencyInspection\x12\x1e\n" +
+	"\n" +
+	"credential\x18\x02 \x01(\fR\n" +
+	"credential\"\xcc\x02\n" +
 	"\x10ContractManifest\x126\n" +
 	"\tcontracts\x18\x01 \x03(\v2\x18.cordon.v1.ContractEntryR\tcontracts\x12\x1e\n" +
 	"\vlog_time_ns\x18\x0f \x01(\x03R\tlogTimeNs\x12'\n" +
@@ -949,34 +1000,35 @@ func file_cordon_v1_contract_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_contract_proto_rawDescData
 }
 
-var file_cordon_v1_contract_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_cordon_v1_contract_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_cordon_v1_contract_proto_goTypes = []any{
-	(*Call)(nil),             // 0: cordon.v1.Call
-	(*Approval)(nil),         // 1: cordon.v1.Approval
-	(*Inspection)(nil),       // 2: cordon.v1.Inspection
-	(*ContractManifest)(nil), // 3: cordon.v1.ContractManifest
-	(*SignerDeparture)(nil),  // 4: cordon.v1.SignerDeparture
-	(*ApprovalBase)(nil),     // 5: cordon.v1.ApprovalBase
-	(*ContractEntry)(nil),    // 6: cordon.v1.ContractEntry
-	(*NamedMember)(nil),      // 7: cordon.v1.NamedMember
-	(*ContractVersion)(nil),  // 8: cordon.v1.ContractVersion
-	(*PendingApproval)(nil),  // 9: cordon.v1.PendingApproval
-	(*Event)(nil),            // 10: cordon.v1.Event
+	(*Call)(nil),                 // 0: cordon.v1.Call
+	(*Approval)(nil),             // 1: cordon.v1.Approval
+	(*Inspection)(nil),           // 2: cordon.v1.Inspection
+	(*DependencyInspection)(nil), // 3: cordon.v1.DependencyInspection
+	(*ContractManifest)(nil),     // 4: cordon.v1.ContractManifest
+	(*SignerDeparture)(nil),      // 5: cordon.v1.SignerDeparture
+	(*ApprovalBase)(nil),         // 6: cordon.v1.ApprovalBase
+	(*ContractEntry)(nil),        // 7: cordon.v1.ContractEntry
+	(*NamedMember)(nil),          // 8: cordon.v1.NamedMember
+	(*ContractVersion)(nil),      // 9: cordon.v1.ContractVersion
+	(*PendingApproval)(nil),      // 10: cordon.v1.PendingApproval
+	(*Event)(nil),                // 11: cordon.v1.Event
 }
 var file_cordon_v1_contract_proto_depIdxs = []int32{
-	6, // 0: cordon.v1.ContractManifest.contracts:type_name -> cordon.v1.ContractEntry
-	7, // 1: cordon.v1.ContractManifest.added_members:type_name -> cordon.v1.NamedMember
-	5, // 2: cordon.v1.ContractManifest.approval_bases:type_name -> cordon.v1.ApprovalBase
-	4, // 3: cordon.v1.ContractManifest.departures:type_name -> cordon.v1.SignerDeparture
-	8, // 4: cordon.v1.ContractEntry.versions:type_name -> cordon.v1.ContractVersion
-	9, // 5: cordon.v1.ContractEntry.approvals:type_name -> cordon.v1.PendingApproval
-	7, // 6: cordon.v1.ContractEntry.added_members:type_name -> cordon.v1.NamedMember
-	8, // 7: cordon.v1.ContractVersion.common_version:type_name -> cordon.v1.ContractVersion
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	7,  // 0: cordon.v1.ContractManifest.contracts:type_name -> cordon.v1.ContractEntry
+	8,  // 1: cordon.v1.ContractManifest.added_members:type_name -> cordon.v1.NamedMember
+	6,  // 2: cordon.v1.ContractManifest.approval_bases:type_name -> cordon.v1.ApprovalBase
+	5,  // 3: cordon.v1.ContractManifest.departures:type_name -> cordon.v1.SignerDeparture
+	9,  // 4: cordon.v1.ContractEntry.versions:type_name -> cordon.v1.ContractVersion
+	10, // 5: cordon.v1.ContractEntry.approvals:type_name -> cordon.v1.PendingApproval
+	8,  // 6: cordon.v1.ContractEntry.added_members:type_name -> cordon.v1.NamedMember
+	9,  // 7: cordon.v1.ContractVersion.common_version:type_name -> cordon.v1.ContractVersion
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_contract_proto_init() }
@@ -991,7 +1043,7 @@ func file_cordon_v1_contract_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_contract_proto_rawDesc), len(file_cordon_v1_contract_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -137,6 +137,8 @@ func (c consortium) testEvaluationOfDependencies(t *testing.T) {
 func (c consortium) testEvaluationRights(t *testing.T) {
 	via := client.EvaluationQuery{Collection: shared, Via: "b"}
 	requireEvaluation(t, harness.OpenClient(t, c.issueProfile(t, "unrelated", "--scope", "b")), via, "year", nil, "unauthorized")
+	// Reading a dependency's records gives no access to its contracts.
+	requireEvaluation(t, harness.OpenClient(t, c.issueProfile(t, "dependent", "--scope", "b:"+shared)), via, "year", nil, "unauthorized")
 	server := harness.OpenClient(t, c.issueProfile(t, "server", "--serve-users"))
 	limited := require.Value(server.WithUser(client.User{Name: "scanner", Read: []string{"b:none", shared + ":unit/7"}}))
 	requireEvaluation(t, limited, via, "verify", "7", "[2,2]")
