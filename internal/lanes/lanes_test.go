@@ -66,6 +66,22 @@ func TestReportQuotaIsPerReporterAndOrigin(t *testing.T) {
 	}
 }
 
+func TestReporterThatNamesManyOriginsGetsReducedQuotas(t *testing.T) {
+	const maxReportCount, fullAccountCount = 8, 4
+	table, number := lanes.NewReportTable(parameters, maxReportCount), byte(0)
+	for range 2 {
+		for company := range ledger.CompanyID(2 * fullAccountCount) {
+			for index := range maxReportCount {
+				summary := newSummary(number, ledger.ClusterID{Company: company + 1, Shard: lane.Shard}.Orderer(0))
+				number++
+				addReports(table, summary, 0, 1, 2)
+				checkComplete(t, table, summary, company < fullAccountCount || index == 0)
+			}
+		}
+		table.RemoveFinished(func(*ledger.BatchSummary) bool { return true })
+	}
+}
+
 func TestStoredHeightsAndReportsAddUp(t *testing.T) {
 	table, statuses, summary := lanes.NewReportTable(parameters, 8), lanes.NewStatusTable(parameters, 1), newSummary(1, origin)
 	addReports(table, summary, 0, 1)

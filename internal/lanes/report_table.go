@@ -39,6 +39,13 @@ func (t *Tally) listValidReporters(isValid ReportFilter) (reporters uint32) {
 	return reporters
 }
 
+// A reporter can name any origin. Once it has maxFullAccountCount times maxReportCount reports in all,
+// the limit of each of its accounts is maxReportCount/reducedLimitDivisor, rounded up.
+const (
+	maxFullAccountCount = 4
+	reducedLimitDivisor = 32
+)
+
 type reportAccount struct{ reporter, origin ledger.NodeID }
 
 // ReportTable holds the reports that a voter has received for batches that are neither ordered nor expired.
@@ -47,13 +54,24 @@ type ReportTable struct {
 	// maxReportCount bounds the reports of each account.
 	maxReportCount int
 	// talliesByDigest has at most one tally with a report of each reporter. Only a faulty reporter adds a second tally.
-	talliesByDigest map[ledger.Hash][]*Tally
-	reportCounts    map[reportAccount]int
+	talliesByDigest  map[ledger.Hash][]*Tally
+	reportCounts     map[reportAccount]int
+	countsByReporter map[ledger.NodeID]int
 }
 
 // NewReportTable returns an empty table, which keeps up to maxReportCount reports of each reporter for each origin.
 func NewReportTable(parameters ledger.Parameters, maxReportCount int) *ReportTable {
-	return &ReportTable{parameters, maxReportCount, map[ledger.Hash][]*Tally{}, map[reportAccount]int{}}
+	return &ReportTable{parameters, maxReportCount, map[ledger.Hash][]*Tally{}, map[reportAccount]int{}, map[ledger.NodeID]int{}}
+}
+
+func (t *ReportTable) isAccountFull(account reportAccount) bool {
+	isReporterFull := t.countsByReporter[account.reporter] >= maxFullAccountCount*t.maxReportCount
+	return t.reportCounts[account] >= t.maxReportCount || isReporterFull && t.reportCounts[account]*reducedLimitDivisor >= t.maxReportCount
+}
+
+func (t *ReportTable) addUsage(account reportAccount, reportCount int) {
+	t.reportCounts[account] += reportCount
+	t.countsByReporter[account.reporter] += reportCount
 }
 
 // AddReport records report, or renews its height. It ignores a second summary of the same reporter for one digest.
@@ -70,10 +88,10 @@ func (t *ReportTable) AddReport(report Report) {
 		}
 	}
 	if account := (reportAccount{report.Reporter, summary.Origin}); matching == nil || matching.reporters&bit == 0 {
-		if t.reportCounts[account] >= t.maxReportCount {
+		if t.isAccountFull(account) {
 			return
 		}
-		t.reportCounts[account]++
+		t.addUsage(account, 1)
 	}
 	if matching == nil {
 		matching = &Tally{Summary: summary, cluster: report.Reporter.Cluster(), heights: make([]uint64, t.parameters.OrdererCount())}
@@ -149,7 +167,7 @@ func (t *ReportTable) removeReports(digest ledger.Hash, selectReporters func(*Ta
 		removed := selectReporters(tally) & tally.reporters
 		for index := range tally.heights {
 			if removed&(1<<index) != 0 {
-				t.reportCounts[reportAccount{tally.cluster.Orderer(index), tally.Summary.Origin}]--
+				t.addUsage(reportAccount{tally.cluster.Orderer(index), tally.Summary.Origin}, -1)
 			}
 		}
 		tally.reporters, tally.earlyReporters = tally.reporters&^removed, tally.earlyReporters&^removed

@@ -7,6 +7,7 @@ func init() {
 		{"Lanes: equal summaries", lanes + "report_table.go", "case tally.Summary.IsEqual(summary):", "case true:"},
 		disable("Lanes: reports of one cluster", lanes+"report_table.go", "tally.cluster != report.Reporter.Cluster()"),
 		disable("Lanes: quota of reports", lanes+"report_table.go", "t.reportCounts[account] >= t.maxReportCount"),
+		disable("Lanes: quota of a reporter", lanes+"report_table.go", "t.countsByReporter[account.reporter] >= maxFullAccountCount*t.maxReportCount"),
 		disable("Lanes: quota of a relay", mempool+"shard_pool.go", "p.usageBySender[owner.sender].hasReached(relayQuota)"),
 		disable("Lanes: reports of the own company", mempool+"lane_reports.go", "sender.Company != own.Company"),
 		disable("Lanes: reports of the batch's shard", mempool+"lane_reports.go", "summary.Section != reporter.Cluster().Shard"),
