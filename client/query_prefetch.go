@@ -77,8 +77,12 @@ func (p *pagePrefetcher) takeAnswer(ctx context.Context, request *wire.Query) (q
 			<-page.done
 		}
 		p.removeFirstPage(page.err == nil)
-		// The refusal of a prediction, or a failure from before this call, says nothing about request.
 		failure, _ := errors.AsType[*QueryError](page.err)
+		// A page can be canceled before the deadline has reached its context.
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && !time.Now().Before(deadline) && failure != nil && errors.Is(failure, context.Canceled) {
+			return query.Answer{}, &QueryError{Reason: failure.Reason, Cause: context.DeadlineExceeded}
+		}
+		// The refusal of a prediction, or a failure from before this call, says nothing about request.
 		if page.err == nil || page.request == request || !wasDone && (failure == nil || !failure.isRefusal) {
 			return page.answer, page.err
 		}

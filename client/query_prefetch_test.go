@@ -140,3 +140,17 @@ func TestPrefetchedPageAnswersOnlyAQueryWithItsStart(t *testing.T) {
 		}
 	})
 }
+
+// The deadline reaches the contexts of the round and of the page in any order.
+func TestFeedReportsItsDeadlineAndNoCancellation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		reader := query.NewFeedReader(query.Scope{ShardCount: 1}, nil, 0)
+		// The test's context stands for one that the deadline has yet to reach.
+		prefetcher := newPagePrefetchers(t.Context(), &queryRun{scope: reader.Scope}, reader)[0]
+		prefetcher.fetchAnswer = (&feedBacklog{roundTrip: time.Minute}).fetchAnswer
+		_, err := prefetcher.takeAnswer(ctx, reader.BuildQueries()[0])
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
+}
