@@ -94,6 +94,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [Snapshots that are hashed but not written](snapshots.md)
 - [Disk space for repairs](repair-space.md)
 - [A returning executor copies block records](returning-executors.md)
+- [Where a rebuild's time goes](rebuild-speed.md)
 - [Deleting old blocks at the orderers](log-retention.md)
 - [Deleting old versions at the executors, and erasure](version-retention.md)
 - [Deleted keys end with the retention](deleted-keys.md)
@@ -106,6 +107,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [Reply nonces, reservations and decoding limits](submission-format.md)
 - [How the SDK chooses an orderer](client-orderer-choice.md)
 - [Queries and the change feed](queries.md)
+- [Reading several pages per round trip](read-ahead.md)
 - [Reverse scans](reverse-scans.md)
 - [Feeds wait for notices](change-notices.md)
 - [The HTTP gateway](gateway.md)

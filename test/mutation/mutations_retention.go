@@ -12,5 +12,6 @@ func init() {
 		{"Tombstones: a read ignores the versions that a base omits", "internal/storage/records/expired_tombstones.go", ".IsExpired(position)", ".IsExpired(position) && false"},
 		{"Tombstones: a read waits if the base omits too many", "internal/storage/records/expired_tombstones.go", "> expiry.GetPosition()", "> expiry.GetPosition() && false"},
 		{"Tombstones: an export omits the expired ones", "internal/executor/export/export.go", "records.IsDeletionDigest(record) &&", "false &&"},
+		disable("Expiry: a skipped run may hide a version", "internal/storage/records/expiry.go", "values[index].Exists"),
 	}...)
 }
