@@ -506,7 +506,8 @@ components:
           schema: {$ref: "#/components/schemas/Problem", required: [outcome], properties: {outcome: {properties: {status: {enum: [unknown, not_sent]}}}}}
     HeadersTooLarge:
       description: The URL and the headers exceed 64 KiB. Nothing was sent to the ledger.
-      content: {text/plain: {}}
+      # Under content, this text would become an alternative to Problem in the error type of every generated client.
+      x-text-content: {text/plain: {}}
     NotSent:
       description: 400, 401, 403, 404, 405, 413, 422, 429, 500 or 503. Repeat it only after 429 or 503, or after a correction. An earlier attempt with its key may have applied.
       content:

@@ -83,6 +83,8 @@ func (v *Validator) ValidateResponse(t *testing.T, response *http.Response, cont
 	section := "/content/"
 	if contentType == "application/x-ndjson" {
 		section = "/x-stream-content/"
+	} else if response.StatusCode == http.StatusRequestHeaderFieldsTooLarge {
+		section = "/x-text-content/"
 	}
 	pointer += section + escapePointer(contentType)
 	if v.FindNode(pointer) == nil {
