@@ -67,9 +67,15 @@ func (s clusterSample) checkReady(index int, previous clusterSample) error {
 	return nil
 }
 
-// isBlockedEverywhere reports whether each node that has collection is not ready, and waits in it at the same height.
+// isBlockedEverywhere reports whether collection waits at one node, and no other node that has it could continue it.
 func (s clusterSample) isBlockedEverywhere(collection node.CollectionStatus) bool {
+	// A closure needs the peers' updates, and a follower repeats what f+1 voters have reported.
+	isKnownBlocked := collection.IsClosing || collection.LacksPartners && collection.Leader == ""
 	return collection.WaitingFor != "" && !s.hasStatus(collection.Name, func(isReady bool, other node.CollectionStatus) bool {
+		// An idle orderer that has not reloaded stays ready without its partners.
+		if isKnownBlocked || collection.LacksPartners && other.LacksPartners {
+			return other.Height > collection.Height
+		}
 		return isReady || other.WaitingFor == "" || other.Height != collection.Height
 	})
 }

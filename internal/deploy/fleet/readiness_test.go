@@ -20,6 +20,11 @@ func TestOnlyCollectionBlockedInWholeClusterExcusesUnreadyNode(t *testing.T) {
 	working, unstarted := node.CollectionStatus{Name: "old", Height: 9}, buildWait("new", 0)
 	ready, cutOff, stalled := buildSample(true, working), buildSample(false, working, unstarted), buildSample(false, working, unstarted)
 	cutOff.status.Network.LinkShortages, stalled.status.UnreadyCause = make([]transport.LinkShortage, 1), "its disk is stalled"
+	// While a partner is down, an idle orderer stays ready, and one that has reloaded waits for a quorum.
+	idleVoter := node.CollectionStatus{Name: "old", Height: 9, Leader: "a-s0-orderer0", LacksPartners: true}
+	voter, follower, closing := idleVoter, buildWait("old", 9), buildWait("old", 9)
+	voter.WaitingFor, follower.LacksPartners, closing.IsClosing = "a quorum", true, true
+	ahead := buildSample(true, node.CollectionStatus{Name: "old", Height: 10, LacksPartners: true})
 	for name, test := range map[string]struct {
 		checked, peer nodeSample
 		isExcused     bool
@@ -33,6 +38,12 @@ func TestOnlyCollectionBlockedInWholeClusterExcusesUnreadyNode(t *testing.T) {
 		"waits at the height of a ready peer":      {buildSample(false, buildWait("old", 9)), buildSample(true, buildWait("old", 9)), false},
 		"new collection, and behind in another":    {buildSample(false, buildWait("old", 4), unstarted), ready, false},
 		"new collection, and advancing in another": {buildSample(false, buildWait("old", 10), unstarted), ready, true},
+		"all voters lack the partners":             {buildSample(false, voter), buildSample(true, idleVoter), true},
+		"only this voter lacks the partners":       {buildSample(false, voter), ready, false},
+		"lacks the partners, and is behind":        {buildSample(false, voter), ahead, false},
+		"follower whose voters lack the partners":  {buildSample(false, follower), ready, true},
+		"closure waits for the peers' updates":     {buildSample(false, closing), ready, true},
+		"closing, and is behind":                   {buildSample(false, closing), ahead, false},
 		"new collection, and lacks links":          {cutOff, ready, false},
 		"new collection, and a stalled disk":       {stalled, ready, false},
 	} {
