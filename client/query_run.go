@@ -258,8 +258,18 @@ func (r *queryRun) waitForPage(ctx context.Context, pending awaitedCall) (*Recei
 		case <-time.After(timeout):
 		}
 	}
+	pending.call.forgetBudgetShortage()
 	pending.call.abandon(context.DeadlineExceeded)
 	return pending.waitForResult(ctx)
+}
+
+// forgetBudgetShortage keeps a shortage that has ended from being reported as the cause of a timeout.
+func (c *call) forgetBudgetShortage() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.reason == ReasonResultTooLarge || c.reason == ReasonBlockStepsExhausted {
+		c.reason = ReasonNoReply
+	}
 }
 
 // getBudgetShortageTime returns the route's queryShortageAt, or the zero time if the call waits for a dependency.

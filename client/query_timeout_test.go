@@ -26,5 +26,8 @@ func TestPageTimeoutStartsAtTheLastBudgetShortage(t *testing.T) {
 		if !errors.Is(err, context.DeadlineExceeded) || elapsed < shortageDuration || elapsed > shortageDuration+pageTimeout {
 			t.Errorf("the query ended after %s with %v, expected a timeout once the ledger is silent", elapsed, err)
 		}
+		if failure, _ := errors.AsType[*QueryError](err); failure.Reason != ReasonNoReply || !errors.Is(err, ErrUnreachable) {
+			t.Errorf("the error is %q, expected the unreachable orderers as its cause, and not the earlier shortage", err)
+		}
 	})
 }

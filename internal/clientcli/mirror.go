@@ -12,8 +12,7 @@ import (
 
 // RunMirror copies the records with prefix to the database at location until ctx ends. from is empty, or where a new mirror starts.
 func (q *QueryCommand) RunMirror(ctx context.Context, location, prefix, from string) error {
-	onRenewal := func() { fmt.Fprintln(q.stderr, "reloaded the profile") }
-	return q.options.runAcrossRenewals(ctx, q.ledger, onRenewal, func(ctx context.Context, ledger *client.Client) error {
+	return q.options.runAcrossRenewals(ctx, q.ledger, q.reportRenewal, func(ctx context.Context, ledger *client.Client) error {
 		return q.runMirrorAs(ctx, ledger, location, prefix, from)
 	})
 }

@@ -23,6 +23,8 @@ const (
 	outputBufferBytes = 64 << 10
 	// flushDelay bounds how long a line waits in the buffer.
 	flushDelay = 2 * time.Millisecond
+	// feedProgressInterval keeps the position at which a feed without changes resumes within the retention.
+	feedProgressInterval = time.Minute
 )
 
 // QueryOptions are the flags of the query commands.
@@ -137,24 +139,47 @@ func (q *QueryCommand) PrintChanges(ctx context.Context, prefix, after string) (
 		position = snapshot.Position
 	}
 	fmt.Fprintf(q.stderr, "watching %s after position %d\n", q.query.Collection, position)
-	changes := func(yield func(client.Change, error) bool) {
-		for change, err := range q.ledger.Watch(ctx, q.query, prefix, position) {
-			if !yield(change, err) {
-				return
-			}
-			position = change.ID.Position
-		}
-	}
-	err = printItems(q, changes, "changes", appendChangeText, clientjson.ConvertChange)
+	err = printItems(q, q.watchAcrossRenewals(ctx, prefix, &position), "changes", appendChangeText, clientjson.ConvertChange)
 	if _, isQueryFailure := errors.AsType[*client.QueryError](err); isQueryFailure && !errors.Is(err, client.ErrPositionNotReached) &&
 		!errors.Is(err, client.ErrPositionLost) && !errors.Is(err, client.ErrHistoryPruned) {
 		fmt.Fprintf(q.stderr, "resume with --after %d\n", position)
 	}
-	if errors.Is(err, context.Canceled) && q.query.At == nil && q.query.Limit == 0 {
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) && q.query.At == nil && q.query.Limit == 0 {
 		return nil
 	}
 	return err
 }
+
+// watchAcrossRenewals yields the feed after *position, which it advances, and continues it with each renewed profile.
+func (q *QueryCommand) watchAcrossRenewals(ctx context.Context, prefix string, position *uint64) iter.Seq2[client.Change, error] {
+	return func(yield func(client.Change, error) bool) {
+		query, isFinished := q.query, false
+		query.ProgressInterval = feedProgressInterval
+		err := q.options.runAcrossRenewals(ctx, q.ledger, q.reportRenewal, func(ctx context.Context, ledger *client.Client) error {
+			if isFinished {
+				return nil
+			}
+			for change, err := range ledger.Watch(ctx, query, prefix, *position) {
+				if err != nil {
+					return err
+				}
+				if len(change.Writes)+len(change.Events) > 0 {
+					if isFinished = !yield(change, nil) || query.Limit == 1; isFinished {
+						return nil
+					}
+					query.Limit = max(query.Limit-1, 0)
+				}
+				*position = change.ID.Position
+			}
+			return nil
+		})
+		if err != nil {
+			yield(client.Change{}, err)
+		}
+	}
+}
+
+func (q *QueryCommand) reportRenewal() { fmt.Fprintln(q.stderr, "reloaded the profile") }
 
 // PrintOutcome prints each execution of the client's transaction with idempotencyKey.
 func (q *QueryCommand) PrintOutcome(ctx context.Context, idempotencyKey string) error {

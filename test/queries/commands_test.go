@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"syscall"
@@ -77,5 +78,26 @@ func (c *consortium) testCommands(t *testing.T) {
 		if !hasFailed || exit.ExitCode() != expected.exitCode || !strings.Contains(command.GetStandardError(), expected.message) {
 			t.Errorf("%s: %v, %s; expected %+v", arguments, exit, command.GetStandardError(), expected)
 		}
+	}
+}
+
+func (c *consortium) testWatchLoadsRenewedProfile(t *testing.T) {
+	profilePath := filepath.Join(t.TempDir(), "watch.json")
+	harness.ReplaceFile(t, profilePath, c.GetClientProfilePath("maker", 0))
+	watch := harness.StartCommand(t, nil, "watch", "maker", "renewal/", "--limit", "3", "--profile", profilePath, "--timeout", harness.Timeout.String())
+	watch.WaitForStandardError("watching")
+	putRecords := func(keys ...string) {
+		for _, key := range keys {
+			harness.RunCommand(t, "put", "maker", key, "1", "--as", "maker", "--dir", c.Directory)
+		}
+	}
+	putRecords("renewal/1")
+	watch.WaitForOutput("renewal/1")
+	harness.ReplaceFile(t, profilePath, c.GetClientProfilePath("maker", 1))
+	putRecords("renewal/2")
+	watch.WaitForStandardError("reloaded the profile")
+	putRecords("renewal/3", "renewal/4")
+	if keys := regexp.MustCompile(`renewal/\d`).FindAllString(watch.WaitForSuccess(), -1); fmt.Sprint(keys) != "[renewal/1 renewal/2 renewal/3]" {
+		t.Errorf("the feed has %q, expected each of the first three keys once", keys)
 	}
 }

@@ -26,6 +26,7 @@ func TestQueries(t *testing.T) {
 	t.Run("Ranges", c.testRanges)
 	t.Run("IdleFeeds", c.testIdleFeeds)
 	t.Run("Commands", c.testCommands)
+	t.Run("WatchLoadsRenewedProfile", c.testWatchLoadsRenewedProfile)
 	c.checkUnderFaults(t)
 }
 
