@@ -122,6 +122,20 @@ The scenario above, on real processes of this version, with one run each in whic
 | 4 | Safe | Doubled |
 | 4, and 5 after the closures | Safe | Doubled |
 
+A model-written review by another author ran the scenario in six more forms, once each on real processes. It checked for a doubled lot after the closures, after each later step, and last with relays of v0.4.0.
+
+| Form | Later steps | Copies differed | Relays of this version | Relays of v0.4.0 |
+|---|---|---|---|---|
+| Created by v0.4.0, closed in format 4 | Format 5 with new profiles, then a restore of the forwarding company | Yes | Safe | Doubled |
+| The same, and the refunding company stays on v0.4.0 | An emptied orderer, and one rolled back | Yes | Safe | Doubled |
+| Format 5, two members, with an unfinished addition of a third | A restore | Yes | Safe | Safe |
+| Three members, of which the forwarding one is omitted | A restore | Yes | Safe | Safe |
+| Three members, of which the forwarding one is removed while it is cut off | A restore | Yes | Safe | Safe |
+| Three members with an approved retention, of which the refunding one is omitted | A restore | No | Safe | Safe |
+
+The rule held, but the manual's settlement did not: in four forms, the forwarding company's copy showed an open message whose lot the source had refunded, and the steps said to refund it too.
+They now compare the copies first. `collection close` also names the risk of old relays. By reading, two majorities may share only a dishonest member, which the internals now say.
+
 ## Speed
 
 `BenchmarkTransfer` ran 66 nodes on 12 cores, with one signer, on a development build before 13784cc. The figures are medians of three runs.

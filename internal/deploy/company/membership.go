@@ -141,8 +141,18 @@ func (d *Directory) CloseCollection(options MembershipOptions) (MembershipPlan, 
 		}
 	}
 	closures, err := plan.member.BuildClosures(collections, omitted)
-	if err != nil || options.IsCheckOnly {
+	if err != nil {
 		return plan, err
+	}
+	for index, closure := range closures {
+		collection := collections[index]
+		if 2*len(closure.Approvers) == len(plan.member.ListRemainingMembers(collection)) && !collection.Format.GetRules().SendsOnlyFromMajority {
+			d.warnings = append(d.warnings, fmt.Sprintf("half of the members close %q; if it has channels and is not in format 5 yet, "+
+				"a relay, gateway or client of v0.4.0 at any member can double goods; see docs/transfers.md before you update the nodes", collection.Name))
+		}
+	}
+	if options.IsCheckOnly {
+		return plan, nil
 	}
 	for index, closure := range closures {
 		if err := d.ApproveChanges(closure.EncodeChange(collections[index].ID, nil)); err != nil {

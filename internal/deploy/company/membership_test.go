@@ -4,6 +4,7 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -161,5 +162,29 @@ func TestRecoveryKeepsEveryClosure(t *testing.T) {
 	directory := require.Value(ledger.NewDirectory(c.readConfig(firstOrderer).Directory, crypto.NewSuite()))
 	if changes := directory.FindCollection(directory.ComputeCollectionID("all")).ListMembershipChanges(); len(changes) != 3 {
 		t.Errorf("the orderer has %d closures, expected 3", len(changes))
+	}
+}
+
+func TestClosureByHalfNamesTheRiskOfEarlierRelays(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	listWarnings := func(name string, omitted ...string) (warnings string) {
+		c.runSteps("a", func(d *Directory) error {
+			_, err := d.CloseCollection(MembershipOptions{Collection: name, OmittedMembers: omitted, IsCheckOnly: true})
+			warnings = strings.Join(d.ListWarnings(), "\n")
+			return err
+		})
+		return warnings
+	}
+	if warnings := listWarnings("a+b", "b"); warnings != "" {
+		t.Errorf("the warnings in format 5 are %q, expected none", warnings)
+	}
+	c = startFormat2Ceremony(t)
+	c.runSteps("a", approveWithoutStates(ledger.Format4))
+	if warnings := listWarnings("a+b", "b"); !strings.Contains(warnings, "can double goods") {
+		t.Errorf("the warnings of a closure by half are %q, expected one about earlier relays", warnings)
+	}
+	if warnings := listWarnings("a+b") + listWarnings("all", "c"); warnings != "" {
+		t.Errorf("the warnings of closures by a majority are %q, expected none", warnings)
 	}
 }
