@@ -9,10 +9,8 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// Version 0.3.0 refuses a report file with a field that it does not know, and must read one after a rollback. The file of an
-// executor therefore has the later fields of each collection as an encoded CollectionReport in Header, which only an orderer uses.
-
-// LoadStoreReport reads the report of a backup or of a stopped node.
+// LoadStoreReport reads the report of a backup or of a stopped node. v0.4.0 wrote some fields
+// of an executor's collections as an encoded CollectionReport in Header, which otherwise only an orderer uses.
 func LoadStoreReport(path string) (*wire.StoreReport, error) {
 	report := &wire.StoreReport{}
 	err := readFile(path, report)
@@ -32,10 +30,6 @@ func LoadStoreReport(path string) (*wire.StoreReport, error) {
 func SaveStoreReport(path string, report *wire.StoreReport) error {
 	report = proto.CloneOf(report)
 	report.FormatVersion = FormatVersion
-	for _, c := range listExecutorCollections(report) {
-		c.Header = wire.Encode(&wire.CollectionReport{MinResumeHeight: c.MinResumeHeight, Purges: c.Purges, OmittedPurgePosition: c.OmittedPurgePosition})
-		c.MinResumeHeight, c.Purges, c.OmittedPurgePosition = 0, nil, 0
-	}
 	return writeFile(path, report)
 }
 

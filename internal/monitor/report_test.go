@@ -24,7 +24,10 @@ func buildObservation(id ledger.NodeID, firstHeight, lastHeight uint64, waitingF
 		if id.Role() == ledger.RoleOrderer {
 			collection.Term, collection.Leader = 2, "maker-s0-orderer1"
 		}
-		return &host.Status{Status: node.Status{Ready: true, Collections: []node.CollectionStatus{collection}}, CertificateExpiry: now.AddDate(1, 0, 0)}
+		return &host.Status{
+			Status: node.Status{Ready: true, Collections: []node.CollectionStatus{collection}}, CertificateExpiry: now.AddDate(1, 0, 0),
+			Version: "v0.4.0", NewestFormat: ledger.Format4,
+		}
 	}
 	return observation{Source: Source{Node: id, Company: "maker"}, first: buildStatus(firstHeight), last: buildStatus(lastHeight), elapsed: time.Second}
 }
@@ -54,7 +57,7 @@ func TestReportNamesEachProblemAndEscapesIt(t *testing.T) {
 	var text strings.Builder
 	require.NoError(t, buildReport(append(stalled, unreachable), now).WriteText(&text))
 	const expected = `1 of 3 nodes are ready.
-Version v0.2.0-or-earlier (up to format 2): every node that answered
+Version v0.4.0 (up to format 4): every node that answered
 
 COMPANY  COLLECTION  POSITION  TX/S  LEADER                      LAG  FORMAT
 maker    maker       70        0     maker-s0-orderer1 (term 2)  -    -
@@ -91,7 +94,7 @@ func TestReportShowsVersionsAndMissingApprovalsDespiteOneLyingNode(t *testing.T)
 	var observations []observation
 	addNode := func(id ledger.NodeID, format ledger.Format, missingApprovals ...string) {
 		o := buildObservation(id, 7, 7, "")
-		o.last.Version, o.last.NewestFormat = "v0.3.0", ledger.Format3
+		o.last.Version, o.last.NewestFormat = "v0.5.0", ledger.Format5
 		o.last.Collections[0].Format, o.last.Collections[0].MissingFormatApprovals = format, missingApprovals
 		observations = append(observations, o)
 	}
@@ -102,8 +105,8 @@ func TestReportShowsVersionsAndMissingApprovalsDespiteOneLyingNode(t *testing.T)
 	var text strings.Builder
 	require.NoError(t, buildReport(append(observations, buildObservation(cluster.Orderer(3), 7, 7, "")), now).WriteText(&text))
 	const expected = `5 of 5 nodes are ready.
-Version v0.2.0-or-earlier (up to format 2): maker-s0-orderer3
-Version v0.3.0 (up to format 3): maker-s0-orderer0, maker-s0-orderer1, maker-s0-orderer2, maker-s0-executor0
+Version v0.4.0 (up to format 4): maker-s0-orderer3
+Version v0.5.0 (up to format 5): maker-s0-orderer0, maker-s0-orderer1, maker-s0-orderer2, maker-s0-executor0
 
 COMPANY  COLLECTION  POSITION  TX/S  LEADER                      LAG  FORMAT
 maker    maker       70        0     maker-s0-orderer1 (term 2)  -    2 (upgrade awaits supplier)

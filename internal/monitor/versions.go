@@ -22,7 +22,7 @@ func listPrograms(observations []observation) []Program {
 		if o.err != nil {
 			continue
 		}
-		version, newestFormat := o.last.GetProgram()
+		version, newestFormat := o.last.Version, o.last.NewestFormat
 		index, found := slices.BinarySearchFunc(programs, version, func(program Program, version string) int {
 			return cmp.Or(cmp.Compare(program.NewestFormat, newestFormat), cmp.Compare(program.Version, version))
 		})

@@ -11,24 +11,10 @@ import (
 // plainCollectionState has the fields of collectionState, without its JSON methods.
 type plainCollectionState collectionState
 
-// storedCollectionState keeps the dropped keys apart, because after a rollback, v0.2.0 would demand them from every executor.
+// storedCollectionState is the encoding of v0.3.0 and v0.4.0, which kept the dropped keys apart.
 type storedCollectionState struct {
 	plainCollectionState
 	DroppedKeys []*wire.CollectionSecret `json:"dropped_keys,omitempty"`
-}
-
-// MarshalJSON implements json.Marshaler.
-func (c *collectionState) MarshalJSON() ([]byte, error) {
-	stored := storedCollectionState{plainCollectionState: plainCollectionState(*c)}
-	stored.Agreement.RotatedSecrets = nil
-	for _, secret := range c.Agreement.RotatedSecrets {
-		if secret.IsAbandoned {
-			stored.DroppedKeys, stored.ReservedKeyEpoch = append(stored.DroppedKeys, secret), max(stored.ReservedKeyEpoch, secret.KeyEpoch)
-		} else {
-			stored.Agreement.RotatedSecrets = append(stored.Agreement.RotatedSecrets, secret)
-		}
-	}
-	return json.Marshal(stored)
 }
 
 // UnmarshalJSON implements json.Unmarshaler.

@@ -31,7 +31,7 @@ func (d *Directory) suspendClientsIfNeeded(plans []*restoreplan.Plan) error {
 	}
 	d.state.ClientSuspension = &wire.ClientSuspension{LastIssueSeconds: max(d.env.Now.Unix(), d.state.ClientSuspension.GetLastIssueSeconds()+1)}
 	d.warnings = append(d.warnings, "the orderers will refuse every existing profile, because "+cause+
-		`. Then run "cordon company resume-clients", and update the nodes. An orderer with version 0.3.0 or earlier needs this program first`)
+		`. Then run "cordon company resume-clients", and update the nodes`)
 	return nil
 }
 
@@ -42,10 +42,7 @@ func (d *Directory) hasSuspendedClients() bool {
 // ResumeClients makes the next update admit the clients from before a restore again. The operator thereby confirms that the
 // directory has every revocation. It also lifts a suspension of which the directory, as a recovered copy, knows nothing.
 func (d *Directory) ResumeClients() error {
-	// Orderers of v0.3.0 refuse even a lifted suspension. A copy that lacks one also lacks the revision of its restore, and so needs a recovery.
-	if d.state.ClientSuspension == nil && d.state.RecoveryTimeNs > 0 {
-		d.warnings = append(d.warnings, "an orderer with version 0.3.0 or earlier needs this program before the next update")
-	}
+	// A copy that lacks a suspension also lacks the revision of its restore, and so needs a recovery.
 	if d.state.ClientSuspension != nil || d.state.RecoveryTimeNs > 0 {
 		d.state.ClientSuspension = &wire.ClientSuspension{LastIssueSeconds: max(d.env.Now.Unix(), d.state.ClientSuspension.GetLastIssueSeconds()), IsLifted: true}
 	}

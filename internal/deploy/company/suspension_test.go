@@ -136,7 +136,7 @@ func TestRestoreFromHardLinkedBackupSuspendsClients(t *testing.T) {
 	c.requireSuspension("copy", true)
 }
 
-// Orderers of v0.3.0 refuse an update with the field, but only it lifts a suspension that the directory's backup lacks.
+// Only an update with the field lifts a suspension that the directory's backup lacks.
 func TestResumeClientsLiftsUnknownSuspensionOnlyAfterRecovery(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)

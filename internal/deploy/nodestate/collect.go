@@ -97,7 +97,7 @@ func listValidKeys(nodeConfig *wire.NodeConfig, id ledger.CollectionID) (keys []
 
 // addStatus describes the running process, which may be of an earlier program than the caller.
 func (s *State) addStatus(status *host.Status, directory *ledger.Directory) {
-	s.ProgramVersion, s.NewestFormat = status.GetProgram()
+	s.ProgramVersion, s.NewestFormat = status.Version, status.NewestFormat
 	s.IsRunning, s.IsReady, s.Revision = true, status.Ready, status.Revision
 	for _, reported := range status.Collections {
 		id := directory.ComputeCollectionID(reported.Name)

@@ -29,8 +29,6 @@ const (
 	OutcomeNeedsRestart Outcome = "its addresses changed, so restart the node"
 	OutcomeNeedsPeers   Outcome = "the orderer has loaded it; its certificate had expired, so update the remaining orderers now"
 
-	OutcomeNeedsProgram Outcome = "the node has loaded it, but runs an earlier program, which does not show whether it has its links; " +
-		"restart it with this one, and wait until it is ready before you stop or update another"
 	OutcomeNeedsExecutors Outcome = "the node has loaded it; it refuses the earlier certificates, so update the remaining nodes now"
 )
 

@@ -26,11 +26,8 @@ func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate, approvals []
 		return nil, err
 	}
 	node := ledger.NodeID(current.Node)
-	switch {
-	case changes.Revision <= current.Revision:
+	if changes.Revision <= current.Revision {
 		return nil, NewRevisionError(changes.Revision, current)
-	case len(changes.UpdateSecret) > 0 || len(changes.EscrowSecrets) > 0:
-		return nil, errors.New("it has escrowed keys of v0.2.0; apply it with that program, and write later updates with this one")
 	}
 	merged := proto.CloneOf(current)
 	merged.SigningSeed = envelope.GetSeed(current)

@@ -81,9 +81,7 @@ func (p pendingReload) awaitOutcome(ctx context.Context, configPath, socketPath,
 		}
 		return outcome, err
 	}
-	if _, newestFormat := before.GetProgram(); outcome == OutcomeLoaded && newestFormat < ledger.Format4 {
-		outcome = OutcomeNeedsProgram // Its status has no LinkShortages.
-	} else if outcome == OutcomeLoaded && tracker.excusedShortage != "" {
+	if outcome == OutcomeLoaded && tracker.excusedShortage != "" {
 		outcome = Outcome("the node has loaded it, but is not ready without " + tracker.excusedShortage + "; start those peers or repair its network before you stop another")
 	} else if outcome == OutcomeLoaded && before.UnreadyCause != "" {
 		// The reload has restarted the node's timeouts, so its status may not show yet whether the cause remains.

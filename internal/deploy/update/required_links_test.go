@@ -86,16 +86,13 @@ func TestNodeThatStillLacksItsLinksIsNotReportedAsWorking(t *testing.T) {
 	}
 }
 
-func TestNodeOfEarlierProgramIsNotReportedAsWorking(t *testing.T) {
+func TestNodeThatWasUnreadyIsNotReportedAsWorking(t *testing.T) {
 	directory, id := t.TempDir(), transporttest.Maker.Filter(0, 0)
 	configPath, socketPath := serveStatus(t, directory, id, `{"ready":true,"loaded_at":"2027-01-01T00:00:00Z"}`)
-	for newestFormat, expected := range map[ledger.Format]Outcome{ledger.Format3: OutcomeNeedsProgram, ledger.Format4: OutcomeLoaded} {
-		pending := pendingReload{Node: id, Before: &host.Status{NewestFormat: newestFormat}}
-		if outcome, err := pending.awaitOutcome(t.Context(), configPath, socketPath, directory); outcome != expected || err != nil {
-			t.Errorf("with a program of format %d, the outcome is %q and the error %v", newestFormat, outcome, err)
-		}
+	pending := pendingReload{Node: id, Before: &host.Status{}}
+	if outcome, err := pending.awaitOutcome(t.Context(), configPath, socketPath, directory); outcome != OutcomeLoaded || err != nil {
+		t.Errorf("for a node that was ready, the outcome is %q and the error %v", outcome, err)
 	}
-	pending := pendingReload{Node: id, Before: &host.Status{NewestFormat: ledger.Format4}}
 	pending.Before.SetUnreadyCause("its clock differs")
 	if outcome, err := pending.awaitOutcome(t.Context(), configPath, socketPath, directory); !strings.Contains(string(outcome), "its clock differs") || err != nil {
 		t.Errorf("for a node that was not ready, the outcome is %q and the error %v", outcome, err)

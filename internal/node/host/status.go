@@ -27,7 +27,7 @@ type Status struct {
 	PID               int       `json:"pid"`
 	Revision          uint64    `json:"revision"`
 	CertificateExpiry time.Time `json:"certificate_expiry"`
-	// Version and NewestFormat describe the node's program. One of v0.2.0 reports neither.
+	// Version and NewestFormat describe the node's program.
 	Version      string        `json:"version"`
 	NewestFormat ledger.Format `json:"newest_format"`
 	// Time is the node's clock.

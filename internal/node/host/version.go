@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"runtime/debug"
 	"sync"
 
@@ -16,11 +15,6 @@ var GetProgramVersion = sync.OnceValue(func() string {
 	}
 	return "(devel)"
 })
-
-// GetProgram returns Version and NewestFormat, or the values for a program that reports neither.
-func (s *Status) GetProgram() (version string, newestFormat ledger.Format) {
-	return cmp.Or(s.Version, "v0.2.0-or-earlier"), cmp.Or(s.NewestFormat, ledger.Format2)
-}
 
 // addConfiguredFormat completes the status of a node that sees no offers, or has seen no block, from its configuration.
 func (h *host) addConfiguredFormat(status *node.CollectionStatus) {
