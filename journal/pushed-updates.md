@@ -22,8 +22,14 @@ went back to v0.4.0, took a plaintext update, and was upgraded again, without an
 At first, a new bundle also derived its seed from its TLS key until the first update. A test that replaces that key showed that a damaged one, which an update used to repair,
 then locked the node out. Bundles now store the seed.
 
-If the directory lacks a key, it writes that update signed but not encrypted. Refusing instead would let one dead node block every update after an upgrade or a recovery.
-`fleet push` refuses such an update.
+| If the directory lacks a node's key | Verdict |
+|---|---|
+| Write that update signed but not encrypted, with a warning | The first version. A TLS key, shares and the key of imported records then travel in plaintext by default. Rejected |
+| Write no update at all | One dead node would block every update after an upgrade or a recovery, and its replacement needs an update first if a collection is unissued. Rejected |
+| **Withhold that node's update, which counts as lost** | Chosen. If a cluster would have no update for any orderer or any executor, nothing is written, since that is a forgotten confirmation |
+
+The upgrade from v0.1.0 is the exception. Such a configuration has no checksum, and its node can write a state only after its first update, so withholding would end that upgrade.
+Those updates are signed but not encrypted until the node's first confirmed state, and `fleet push` refuses them.
 
 Imported records are encrypted with age, which streams. They need no signature, because the descriptor has their root.
 
@@ -42,6 +48,15 @@ Key backups were a second visit after each update. The updater returns one, encr
 
 Waiting for `ready` alone deadlocks: a filter or an executor with a new collection is not ready until the orderers have their updates, which come last.
 The push therefore excuses a collection that waits at the same height at every node that has it, if all of those are not ready.
+
+That was not enough. While a partner is down, an idle orderer stays ready, and one that has reloaded waits for a quorum. The push then stopped after the first orderer,
+so it could not remove the member that was down. It now also excuses a collection whose partners all voters lack, or that the company is closing, unless a peer has a later block.
+
+## Review
+
+A model-written review followed the manual on real processes, with three companies of 11 nodes and an updater for each. It pushed the replacements of a filter, an orderer and an executor,
+the update after the recovery of a directory from before all three, the removal of a stopped member, a closure `--alone`, and the update after a restore from the collected key backups. It did not use systemd.
+It found the stop above, and two gaps in the manual: a new filter's state stayed unconfirmed, and `push` fails on a host whose tier has no update of a resharing.
 
 ## Measurements
 

@@ -12,7 +12,7 @@ import (
 	"pinegate.example/cordon/test/harness"
 )
 
-// startUpgradedCompany starts one company of v0.4.0, and restarts its nodes with the current program.
+// startUpgradedCompany starts one company of v0.4.0, restarts its nodes with the current program, and confirms their states.
 func startUpgradedCompany(t *testing.T) *upgrade {
 	parent := harness.ReserveMachine(t)
 	directory, configPath := filepath.Join(parent, "d"), filepath.Join(parent, "consortium.yaml")
@@ -21,6 +21,7 @@ func startUpgradedCompany(t *testing.T) *upgrade {
 	u.runProgram(u.oldProgram, "dev up --config %s --dir %s", configPath, directory)
 	u.Deployment = harness.Open(t, nil, directory)
 	u.restartAllNodes(u.newProgram)
+	u.confirmStates("maker")
 	return u
 }
 
@@ -43,7 +44,6 @@ func (u *upgrade) updateMaker(program, name string) {
 
 func TestStatusNamesTheOpenUpdateInDirectoryOfV040(t *testing.T) {
 	u := startUpgradedCompany(t)
-	u.confirmStates("maker")
 	for _, command := range []string{"collection upgrade", "operator revoke"} {
 		u.runAsMaker(u.newProgram, command)
 		if status := u.runAsMaker(u.newProgram, "company status"); !strings.Contains(status, "company update") {

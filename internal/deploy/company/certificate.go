@@ -38,7 +38,7 @@ func (d *Directory) listFormat1Nodes(directory *ledger.Directory) []ledger.NodeI
 // retireFormat1Certificates retires the certificates of listFormat1Nodes, and those of all clients. v0.1.0 cannot
 // open the directory afterwards. A repetition changes nothing.
 func (d *Directory) retireFormat1Certificates(directory *ledger.Directory) error {
-	manifest, nodes := d.company.Manifest, d.listFormat1Nodes(directory)
+	nodes := d.listFormat1Nodes(directory)
 	if len(nodes) == 0 {
 		return nil
 	}
@@ -51,12 +51,21 @@ func (d *Directory) retireFormat1Certificates(directory *ledger.Directory) error
 		if node.Role() == ledger.RoleExecutor {
 			generation = d.state.ReshareSerial
 		}
-		setCertificateGeneration(manifest, node, generation)
+		d.renewCertificateGeneration(node, generation)
 	}
 	if err := d.signManifest(); err != nil {
 		return err
 	}
 	return d.saveState()
+}
+
+// renewCertificateGeneration sets the generation of a node whose machine stays the same, and so keeps its envelope key.
+func (d *Directory) renewCertificateGeneration(node ledger.NodeID, generation uint32) {
+	key := d.findEnvelopeKey(node, d.getCertificateGeneration(node))
+	setCertificateGeneration(d.company.Manifest, node, generation)
+	if key.CertificateGeneration = generation; len(key.PublicKey) > 0 {
+		d.setEnvelopeKey(node, key)
+	}
 }
 
 func setCertificateGeneration(manifest *wire.Company, node ledger.NodeID, generation uint32) {

@@ -40,8 +40,8 @@ type Directory struct {
 	// recoveredOutput is the absolute path of the output that Open completed, if any.
 	recoveredOutput string
 	warnings        []string
-	// unencryptedNodes are those whose updates saveUpdate could not encrypt.
-	unencryptedNodes []ledger.NodeID
+	// withheldNodes and unencryptedNodes are those without an envelope key in the current call of commitUpdates.
+	withheldNodes, unencryptedNodes []ledger.NodeID
 }
 
 // state is the content of company.json.

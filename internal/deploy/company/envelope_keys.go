@@ -3,6 +3,7 @@ package company
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"slices"
 
 	"pinegate.example/cordon/internal/crypto/seal"
@@ -77,7 +78,8 @@ func (d *Directory) adoptEnvelopeKey(state nodestate.State) error {
 	return nil
 }
 
-// saveUpdate completes content, and writes it to the directory path.
+// saveUpdate completes content, and writes it to the directory path. If the node's envelope key is unknown, it removes
+// path instead. The update then counts as lost, and a later one replaces it.
 func (d *Directory) saveUpdate(path string, content *envelope.Content) error {
 	authority, err := d.env.Suite.NewSigner(d.state.AuthoritySeed)
 	if err != nil {
@@ -86,17 +88,44 @@ func (d *Directory) saveUpdate(path string, content *envelope.Content) error {
 	content.RetentionRevisions, content.RevisionTags = d.listRetentionRevisions(), d.state.RevisionTags
 	node := ledger.NodeID(content.Update.Config.Node)
 	publicKey := d.findEnvelopeKey(node, d.getCertificateGeneration(node)).PublicKey
-	if len(publicKey) == 0 {
+	switch {
+	case len(publicKey) > 0:
+	case d.mayHaveFormat1Config(node):
 		d.unencryptedNodes = append(d.unencryptedNodes, node)
+	default:
+		d.withheldNodes = append(d.withheldNodes, node)
+		return os.RemoveAll(path)
 	}
 	return envelope.Save(path, content, authority, publicKey)
 }
 
-// warnAboutUnencryptedUpdates names the nodes for which saveUpdate has lacked a key since the last call.
-func (d *Directory) warnAboutUnencryptedUpdates() {
+// mayHaveFormat1Config reports whether node may still have a configuration of v0.1.0, with which it cannot write a state.
+func (d *Directory) mayHaveFormat1Config(node ledger.NodeID) bool {
+	member, err := d.join()
+	_, hasState := d.findNodeState(node)
+	return err == nil && !hasState && member.GetApprovedFormat() < ledger.Format3 &&
+		slices.ContainsFunc(member.Directory.Collections, func(c *ledger.Collection) bool { return c.Format == ledger.Format1 })
+}
+
+const envelopeKeyRemedy = `install this program on those nodes, and pass the results of "cordon fleet states" or "cordon node state" to "cordon company confirm"`
+
+// checkMissingEnvelopeKeys warns about the nodes for which saveUpdate has lacked a key. It fails if no orderer
+// or no executor of a cluster has an update, which a few lost machines do not explain.
+func (d *Directory) checkMissingEnvelopeKeys() error {
+	parameters, hasUpdate := d.company.Parameters, func(node ledger.NodeID) bool { return !slices.Contains(d.withheldNodes, node) }
+	for _, node := range d.withheldNodes {
+		if !slices.ContainsFunc(parameters.ListOrderers(node.Cluster()), hasUpdate) || !slices.ContainsFunc(parameters.ListExecutors(node.Cluster()), hasUpdate) {
+			return fmt.Errorf("nothing was written, because no confirmed state has the keys that encrypt the updates of %s; %s",
+				d.formatNodeNames(d.withheldNodes), envelopeKeyRemedy)
+		}
+	}
+	if len(d.withheldNodes) > 0 {
+		d.warnings = append(d.warnings, fmt.Sprintf("no update was written for %s, because no confirmed state has the keys that encrypt those; %s, "+
+			`and follow "cordon company status"; replace a lost machine`, d.formatNodeNames(d.withheldNodes), envelopeKeyRemedy))
+	}
 	if len(d.unencryptedNodes) > 0 {
-		d.warnings = append(d.warnings, fmt.Sprintf("the updates of %s are signed but not encrypted, because no confirmed state has their keys; "+
+		d.warnings = append(d.warnings, fmt.Sprintf("the updates of %s are signed but not encrypted, because a node of v0.1.0 cannot report its key; "+
 			"carry them like bundles, apply them with \"cordon node apply\", and confirm those nodes' states", d.formatNodeNames(d.unencryptedNodes)))
 	}
-	d.unencryptedNodes = nil
+	return nil
 }

@@ -121,9 +121,8 @@ func TestUpdateRevealsNoKeyOrRecord(t *testing.T) {
 	}
 }
 
-// A directory of v0.4.0 has no envelope keys, and its filters and executors have no seed.
-func TestStatesGiveDirectoryTheEnvelopeKeys(t *testing.T) {
-	t.Parallel()
+// startCeremonyWithoutEnvelopeKeys returns a company as v0.4.0 leaves it: its directory has no envelope keys, and its filters and executors no seed.
+func startCeremonyWithoutEnvelopeKeys(t *testing.T) ceremony {
 	c := startBundledCeremony(t)
 	c.runSteps("a", func(d *Directory) error {
 		d.state.EnvelopeKeys = nil
@@ -135,7 +134,14 @@ func TestStatesGiveDirectoryTheEnvelopeKeys(t *testing.T) {
 			c.requireNoError(config.RewriteNodeConfig(c.getConfigPath(node), stored))
 		}
 	}
-	c.confirmCurrentStates(firstExecutor, firstOrderer, firstFilter)
+	return c
+}
+
+func TestStatesGiveDirectoryTheEnvelopeKeys(t *testing.T) {
+	t.Parallel()
+	c := startCeremonyWithoutEnvelopeKeys(t)
+	confirmedNodes := []string{firstExecutor, firstFilter, firstOrderer}
+	c.confirmCurrentStates(confirmedNodes...)
 	c.runSteps("a", func(d *Directory) error {
 		_, err := d.WriteUpdates(UpdateOptions{OutputDirectory: filepath.Join(c.root, "first")})
 		if warnings := strings.Join(d.ListWarnings(), "\n"); !strings.Contains(warnings, "a-s0-orderer1") || strings.Contains(warnings, firstOrderer) {
@@ -143,17 +149,37 @@ func TestStatesGiveDirectoryTheEnvelopeKeys(t *testing.T) {
 		}
 		return err
 	})
-	if names := c.listUnencryptedNodes("first"); len(names) != 8 {
-		t.Errorf("the updates of %q are not encrypted, expected those of 8 nodes", names)
+	if entries := require.Value(os.ReadDir(filepath.Join(c.root, "first"))); len(entries) != len(confirmedNodes) {
+		t.Errorf("the output has %v, expected only the updates of %q", entries, confirmedNodes)
 	}
-	for _, node := range c.listBundledNodes() {
+	if names := c.listUnencryptedNodes("first"); len(names) > 0 {
+		t.Errorf("the updates of %q are not encrypted", names)
+	}
+	for _, node := range confirmedNodes {
 		c.requireNoError(c.applyUpdate("first", node))
 	}
-	c.requireNoError(c.confirmStates("first"))
+	c.confirmCurrentStates(c.listBundledNodes()...)
 	c.updateNodes("second", c.listBundledNodes()...)
 	c.requireNoError(c.writeUpdates("third"))
 	if names := c.listUnencryptedNodes("third"); len(names) > 0 {
 		t.Errorf("the updates of %q are not encrypted", names)
+	}
+	for _, node := range c.listBundledNodes() {
+		c.requireNoError(c.applyUpdate("third", node))
+	}
+}
+
+func TestNoUpdateIsWrittenWithoutAnyEnvelopeKeyOfTier(t *testing.T) {
+	t.Parallel()
+	for _, confirmedNode := range []string{firstExecutor, firstOrderer} {
+		c := startCeremonyWithoutEnvelopeKeys(t)
+		c.confirmCurrentStates(confirmedNode, firstFilter)
+		c.requireError(c.writeUpdates("updates"), "nothing was written")
+		c.confirmCurrentStates(c.listBundledNodes()...)
+		c.updateNodes("updates", c.listBundledNodes()...)
+		if revision := c.readConfig(firstOrderer).Revision; revision != 1 {
+			t.Errorf("the revision is %d, expected that the refused command has issued none", revision)
+		}
 	}
 }
 

@@ -168,6 +168,7 @@ func TestRecoveryKeepsFormatApprovalBesideSeatChange(t *testing.T) {
 	c.updateNodes("lost", allOrderers[2])
 	c.replaceTree(companyPath, backupPath)
 	c.requireNoError(c.recoverFromNodes(allOrderers[:3]...))
+	c.confirmCurrentStates(allOrderers[3])
 	c.updateNodes("recovered", allOrderers...)
 	c.requireFormats(firstOrderer, "all", ledger.Format2, ledger.CurrentFormat)
 }

@@ -54,8 +54,13 @@ func (d *Directory) commitUpdates(outputDirectory string, write func(stagingDire
 	if d.state.UpdateDirectory, err = filepath.Abs(outputDirectory); err != nil {
 		return err
 	}
-	defer d.warnAboutUnencryptedUpdates()
-	return d.commitOutput(outputDirectory, write)
+	d.withheldNodes, d.unencryptedNodes = nil, nil
+	return d.commitOutput(outputDirectory, func(stagingDirectory string) error {
+		if err := write(stagingDirectory); err != nil {
+			return err
+		}
+		return d.checkMissingEnvelopeKeys()
+	})
 }
 
 // resolveOutputPath returns the absolute path of outputDirectory, or an error if Open has completed that output.

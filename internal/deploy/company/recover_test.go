@@ -42,6 +42,7 @@ func TestOldCompanyDirectoryRecoversFromOrderers(t *testing.T) {
 	c.requireNoError(recoverFrom(firstOrderer, "a-s0-orderer1"))
 	c.requireError(recoverFrom(firstOrderer, "a-s0-orderer1"), "restore it again")
 
+	c.confirmCurrentStates("a-s0-executor1")
 	c.requireNoError(os.RemoveAll(c.exchange))
 	c.requireNoError(c.rotateKeys("a", "a", "a+c"))
 	updateNodes("recovered")
@@ -107,6 +108,7 @@ func TestOldCompanyDirectoryRecoversResharingFromFilters(t *testing.T) {
 	c.requireError(recoverFrom(filters[0], filters[0]), "1 filters, expected at least 2")
 	c.requireError(recoverFrom(filters[0], "a-s0-row0-filter0"), "differ in their revision")
 	c.requireNoError(recoverFrom(filters...))
+	c.confirmCurrentStates("a-s0-executor1")
 	c.requireNoError(c.writeUpdates("recovered"))
 	for _, node := range append(updated, "a-s0-executor1", firstOrderer) {
 		c.requireNoError(c.applyUpdate("recovered", node))
@@ -131,6 +133,7 @@ func TestOldCompanyDirectoryRecoversReleaseKeyFromOrderers(t *testing.T) {
 		_, err := d.RecoverState([]string{c.getConfigPath(firstOrderer), c.getConfigPath("a-s0-orderer1")})
 		return err
 	})
+	c.confirmCurrentStates("a-s0-executor1")
 	c.requireNoError(c.writeUpdates("recovered"))
 	for _, node := range append(updated, "a-s0-executor1") {
 		c.requireNoError(c.applyUpdate("recovered", node))

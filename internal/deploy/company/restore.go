@@ -176,9 +176,6 @@ func (d *Directory) authorizeRestart(member *provision.Member, plan *restoreplan
 	if !plan.Tip.GetRules().HasRestarts && !plan.Collection.GetApprovedFormat().GetRules().HasRestarts {
 		return nil, fmt.Errorf("block %d has format %d, and a restart needs the company's approval of format 3", plan.Tip.Height, plan.Tip.GetFormat())
 	}
-	if !plan.Tip.GetRules().HasRestarts || !plan.Tip.HasOneSeat() {
-		d.warnings = append(d.warnings, fmt.Sprintf("version 0.3.0 cannot read the restart of collection %q, so no node can return to it", plan.Collection.Name))
-	}
 	agreement := &d.state.Collections[plan.Collection.Name].Agreement
 	signed := &wire.SignedChange{Change: wire.Encode(change)}
 	signed.Signatures = [][]byte{authority.Sign(plan.Collection.FrameChange(signed.Change))}
@@ -217,11 +214,7 @@ func (d *Directory) retireAllCertificates() error {
 		d.state.ReshareSerial = max(d.state.ReshareSerial, entry.Generation+1)
 	}
 	for _, node := range d.company.Parameters.ListCompanyNodes(d.company.GetID()) {
-		// The machine stays the same.
-		key := d.findEnvelopeKey(node, d.getCertificateGeneration(node))
-		setCertificateGeneration(manifest, node, d.state.ReshareSerial)
-		key.CertificateGeneration = d.state.ReshareSerial
-		d.setEnvelopeKey(node, key)
+		d.renewCertificateGeneration(node, d.state.ReshareSerial)
 	}
 	return d.signManifest()
 }

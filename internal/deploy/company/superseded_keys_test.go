@@ -1,13 +1,11 @@
 package company
 
 import (
+	"bytes"
 	"encoding/json"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"pinegate.example/cordon/internal/crypto"
-	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
@@ -35,23 +33,25 @@ func TestNewKeyReplacesUnissuedApprovalOfAddition(t *testing.T) {
 	c.updateNodes("added", firstExecutor)
 }
 
-// v0.2.0 demands every key epoch in RotatedSecrets from the executors, and must not reuse a dropped one.
-func TestStateFileListsNoDroppedKeyAsRotated(t *testing.T) {
+func TestDroppedKeysOfEarlierStateFileAreRestored(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)
 	c.requireNoError(c.rotateKeys("a", "a"))
 	c.updateNodes("lost", allExecutors[1])
 	c.requireNoError(c.rotateKeys("a", "a"))
-	var stored struct {
-		Collections map[string]struct {
-			Agreement        provision.Agreement
-			ReservedKeyEpoch uint32 `json:"reserved_key_epoch"`
+	c.runSteps("a", func(d *Directory) error {
+		current, loaded := d.state.Collections["a"], &collectionState{}
+		stored, secrets := storedCollectionState{plainCollectionState: plainCollectionState(*current)}, current.Agreement.RotatedSecrets
+		if len(secrets) != 2 || !secrets[0].IsAbandoned || secrets[1].KeyEpoch != 2 {
+			t.Fatalf("the directory has %d rotated keys, expected a dropped one and key 2", len(secrets))
 		}
-	}
-	c.requireNoError(json.Unmarshal(require.Value(os.ReadFile(filepath.Join(c.root, "a", stateName))), &stored))
-	if a := stored.Collections["a"]; len(a.Agreement.RotatedSecrets) != 1 || a.Agreement.RotatedSecrets[0].KeyEpoch != 2 || a.ReservedKeyEpoch != 1 {
-		t.Errorf("the file has %d rotated keys and reserves epoch %d, expected only key 2, and epoch 1", len(a.Agreement.RotatedSecrets), a.ReservedKeyEpoch)
-	}
+		stored.DroppedKeys, stored.Agreement.RotatedSecrets = secrets[:1], secrets[1:]
+		err := json.Unmarshal(require.Value(json.Marshal(stored)), loaded)
+		if !bytes.Equal(require.Value(json.Marshal(loaded)), require.Value(json.Marshal(current))) {
+			t.Error("the state that was loaded from the earlier encoding differs")
+		}
+		return err
+	})
 	c.updateNodes("repeated", allExecutors...)
 }
 
@@ -65,6 +65,7 @@ func TestRecoveryAdoptsReleaseKeyOfSingleOrderer(t *testing.T) {
 	}
 	restore()
 	c.requireNoError(c.recoverFromNodes(append(updated, "a-s0-orderer1", "a-s0-orderer2")...))
+	c.confirmCurrentStates("a-s0-executor1")
 	c.updateNodes("recovered", append(updated, "a-s0-executor1", "a-s0-orderer1")...)
 	directory := require.Value(ledger.NewDirectory(c.readConfig("a-s0-orderer1").Directory, crypto.NewSuite()))
 	if key := require.Value(directory.GetReleaseVerifier(ledger.ClusterID{Company: 1})); key.Generation != 1 {

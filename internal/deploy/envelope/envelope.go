@@ -60,7 +60,7 @@ type Envelope struct {
 	FormatVersion int           `json:"format_version"`
 	Node          ledger.NodeID `json:"node"`
 	Revision      uint64        `json:"revision"`
-	// IsEncrypted is false only if the company directory lacked the node's envelope key.
+	// IsEncrypted is false only during an upgrade from v0.1.0, whose nodes cannot report their envelope keys.
 	IsEncrypted bool   `json:"is_encrypted"`
 	Payload     []byte `json:"payload"`
 	Signature   []byte `json:"signature"`
