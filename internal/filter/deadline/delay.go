@@ -27,6 +27,9 @@ const (
 	reviewMargin, onePeriodMargin = 1.7, 5
 	// recoveryMargin replaces reviewMargin for recoveryDuration after a review has lowered the delay.
 	recoveryMargin, recoveryDuration = 1.05, 3 * time.Second
+	// A long delay is usually left over from an overload. Its reviews have a short period, and these margins in the last row and in the others.
+	minLongDelay, longDelayReviewPeriod = 400 * time.Millisecond, 400 * time.Millisecond
+	longDelayMargin, outerRowMargin     = 2.5, 1.1
 	// The first step is small, because executors may be idle only on account of the delay. Each success multiplies the step.
 	firstReviewStep, reviewStepGrowth = 0.2, 3
 	minReviewInterval                 = 125 * time.Millisecond
@@ -43,8 +46,9 @@ type delay struct {
 	reviewAt, recoveringUntil time.Time
 	// reviewStep is what the next review would subtract from the logarithm of value.
 	reviewStep float64
-	// slowestAge is the longest time to a certification in this period. It is secret, like previousSlowestAge.
-	slowestAge, previousSlowestAge time.Duration
+	// slowestAge is the longest time to a certification in this period. All three ages are secret.
+	// firstStepAge was slowestAge at the first step of this review.
+	slowestAge, previousSlowestAge, firstStepAge time.Duration
 }
 
 func (d *delay) computeScaled(logFactor float64) time.Duration {
@@ -75,9 +79,13 @@ func (d *delay) double() {
 }
 
 // notePunctualRelease takes the secret time from a block's acceptance to its certification.
-// It starts a review period of the given length, unless one is running.
-func (d *delay) notePunctualRelease(age time.Duration, now time.Time, period time.Duration) {
+// It starts a review period, normally of the given length, unless one is running.
+func (d *delay) notePunctualRelease(age time.Duration, now time.Time, period time.Duration, shortage float64) {
 	if d.reviewAt.IsZero() {
+		if d.isLong() {
+			period = longDelayReviewPeriod
+		}
+		period = time.Duration(float64(period) * (1 + shortageReviewFactor*shortage))
 		d.reviewAt, d.reviewStep = now.Add(period), firstReviewStep
 		d.previousSlowestAge, d.slowestAge = d.slowestAge, 0
 	}
@@ -89,23 +97,39 @@ func (d *delay) lowerIfTooLong(now time.Time, isLastRow bool, bits *bucket, canL
 	if now.Before(d.reviewAt) || d.value == minDelay {
 		return
 	}
-	lowered, margin := d.computeScaled(-d.reviewStep), reviewMargin
-	if now.Before(d.recoveringUntil) {
+	isFirstStep, lowered := d.reviewStep == firstReviewStep, d.computeScaled(-d.reviewStep)
+	// Executors that are idle only on account of a long delay get a burst of blocks after each step, and slow down.
+	mayHideQueue := isLastRow && d.isLong()
+	hasSlowedDown := mayHideQueue && !isFirstStep && d.slowestAge > d.firstStepAge*3/2+farMargin
+	if isFirstStep {
+		d.firstStepAge = d.slowestAge
+	}
+	switch {
+	case bits.reveal(canLower, !hasSlowedDown && lowered >= d.computeSufficientDelay(now, isLastRow)):
+		d.value, d.reviewStep, d.recoveringUntil = lowered, reviewStepGrowth*d.reviewStep, now.Add(recoveryDuration)
+		if d.reviewAt, d.previousSlowestAge = now.Add(minReviewInterval), 0; mayHideQueue && isFirstStep {
+			d.reviewAt = now.Add(longDelayReviewPeriod)
+		}
+	case isFirstStep:
+		d.reviewAt = time.Time{}
+	default:
+		d.reviewAt, d.reviewStep = now.Add(minReviewInterval), max(d.reviewStep/reviewStepGrowth, firstReviewStep)
+	}
+}
+
+func (d *delay) isLong() bool { return d.value > minLongDelay }
+
+// computeSufficientDelay returns a secret: the shortest delay that the recent certifications justify.
+func (d *delay) computeSufficientDelay(now time.Time, isLastRow bool) time.Duration {
+	margin, lastPeriodMargin, isRecovering := reviewMargin, float64(onePeriodMargin), now.Before(d.recoveringUntil)
+	if isRecovering {
 		margin = recoveryMargin
 	}
-	sufficient := min(margin*float64(max(d.slowestAge, d.previousSlowestAge)), onePeriodMargin*float64(d.slowestAge))
-	// The effect of the first step on the executors' queue shows only after the whole delay. Other rows just follow the last one.
-	interval := lowered / 4
-	if isLastRow && !now.Before(d.recoveringUntil) {
-		interval = lowered * 3 / 2
-	}
-	d.reviewAt = now.Add(max(minReviewInterval, interval))
 	switch {
-	case bits.reveal(canLower, float64(lowered) >= sufficient):
-		d.value, d.reviewStep, d.recoveringUntil = lowered, reviewStepGrowth*d.reviewStep, now.Add(recoveryDuration)
-	case d.reviewStep > firstReviewStep:
-		d.reviewStep = max(d.reviewStep/reviewStepGrowth, firstReviewStep)
-	default:
-		d.reviewAt = time.Time{}
+	case !isLastRow && (isRecovering || d.isLong()):
+		lastPeriodMargin = outerRowMargin
+	case d.isLong():
+		lastPeriodMargin = longDelayMargin
 	}
+	return time.Duration(min(margin*float64(max(d.slowestAge, d.previousSlowestAge)), lastPeriodMargin*float64(d.slowestAge)))
 }

@@ -88,13 +88,12 @@ func (t *delayTable) notePunctualRelease(collectionIndex int, age time.Duration,
 	if t.isLastRow {
 		period = lastRowReviewPeriod
 	}
-	period = time.Duration(float64(period) * (1 + shortageReviewFactor*bits.getShortage()))
 	if own := &t.own[collectionIndex]; own.value > t.shared.value {
-		own.notePunctualRelease(age, now, period)
+		own.notePunctualRelease(age, now, period, bits.getShortage())
 		own.lowerIfTooLong(now, t.isLastRow, bits, &t.canLowerOwn)
 		age = 0 // This collection does not rely on the shared delay.
 	}
-	t.shared.notePunctualRelease(age, now, period)
+	t.shared.notePunctualRelease(age, now, period, bits.getShortage())
 	t.shared.lowerIfTooLong(now, t.isLastRow, bits, &t.canLowerShared)
 }
 
