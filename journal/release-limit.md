@@ -53,6 +53,9 @@ In the queueing model of `experiments/timingchannel`, the median with one transa
 | Reviews with a margin of 1.25 | Quiet seconds triggered them. The bucket fell to 30%, and the steady p99 rose from 133 to 214 ms | 1.7, and 1.05 only after a review has succeeded |
 | A review lowers the delay at once | Not built. Under overload the executors are idle *because* of the delay, and each crash of it would cost a new ascent | Steps of 0.2, 0.6 and 1.8 in the logarithm |
 | A poll sends the largest half, quarter or eighth of the due releases that is certified | Checkpoints waited for further polls, and a burst of large values took 1.37 s instead of 0.93 | Three more steps of bisection: 0.94 s |
+| Reviews read the ages of the releases that leave | Those are a whole delay old. The latency was normal 10 s after an overload in the model, and 9 s or over 14 s after the backlog on real processes | They read the last 400 ms of certifications: 6 s in the model |
+| Any slightly late release raises the shared delay | A model-written review slowed one collection by 10 to 30 ms a second, and all others waited for 1 s | No collection raises it twice in a row by itself: under 20 ms |
+| Reviews lower every delay | The same review gave 4 of 21 collections a block of 300 ms every 5 s. They emptied the bucket, and the others waited for up to 518 ms | After three such outliers, a collection's delay covers them while the bucket is under half full: 26 ms |
 | Misses count by their price alone | When every release is late, misses are free, and the delay hid nothing after 20 blocks | A miss counts as at least 6 bits |
 
 - A predictor that knows whether another collection is late gained 1 ms, which is noise. Polls at half of the age, instead of a quarter, gained 1 ms too. At the whole age, they added 9 ms to the p99.
@@ -64,7 +67,8 @@ In the queueing model of `experiments/timingchannel`, the median with one transa
 ## What remains
 
 - The limit takes the filter's own timers as given. The flood benchmark needs two idle cores for each node, and has not been repeated with this policy.
-- A hundredfold rise of the latency in 450 collections empties the bucket. Releases then wait twice the latency, and the delay is normal 13 s after the cause has ended.
-- On real processes, the latency was normal 6 to 8 s after the backlog of an overload had drained, against about 2 s with the virtual queue.
-- A lasting overload of 16 collections keeps the bucket near 25%, and completes 79 to 88% of the executors' rate, depending on small changes of the rules. The model's credit window does not grow with the delay, as the orderers' does.
+- A hundredfold rise of the latency in 450 collections empties the bucket. Releases then wait twice the latency, and the delay is normal within 15 s after the cause has ended.
+- The delay still falls more slowly after an overload than the virtual queue did.
+- A partner with several collections that are late together can raise the shared delay, which its rival may notice through the supplier's latency.
+- A lasting overload of 16 collections keeps the bucket at 10 to 25%, and completes 79 to 88% of the executors' rate, depending on small changes of the rules. The model's credit window does not grow with the delay, as the orderers' does.
 - A collection's due releases leave together at a deadline, so one that is certified can wait for a poll because of its successor.

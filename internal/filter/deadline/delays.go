@@ -1,6 +1,10 @@
 package deadline
 
-import "time"
+import (
+	"time"
+
+	"pinegate.example/cordon/internal/timing"
+)
 
 const (
 	// initialDelay is that of fast machines without a network.
@@ -21,6 +25,13 @@ const (
 	// while it waited, the other collections missed over one deadline for every metPerMissedDeadline that they met.
 	farFactor, farMargin = 1.5, 8 * time.Millisecond
 	metPerMissedDeadline = 8
+
+	// An outlier is a release of one collection that takes over outlierFactor times its delay, as a rare scan does. Reviews would
+	// undo each increase before the next one. From minOutlierCount of them, each within outlierLifetime of the last,
+	// that collection's delay covers them while the bucket is under maxSavingFillRatio full.
+	outlierFactor, minOutlierCount = 4, 3
+	outlierLifetime                = 5 * time.Minute
+	maxSavingFillRatio             = 0.5
 )
 
 // delayTable holds the delays of one filter. A collection uses the longer of its own and the shared one.
@@ -34,6 +45,17 @@ type delayTable struct {
 	isLastRow                   bool
 	canLowerShared, canLowerOwn predictor
 	descendedAt                 time.Time
+	// outliers is by collection, and applies while isSaving.
+	outliers []outlierHistory
+	isSaving bool
+	// lastRaisingIndex is the collection that last raised the shared delay by itself, or -1.
+	lastRaisingIndex int
+}
+
+type outlierHistory struct {
+	count   int
+	lastAge time.Duration
+	lastAt  time.Time
 }
 
 // deadlineCounts counts the answers at deadlines.
@@ -50,13 +72,17 @@ type lateRelease struct {
 }
 
 func newDelayTable(innerRowCount, collectionCount int) delayTable {
-	t := delayTable{own: make([]delay, collectionCount), isLastRow: innerRowCount == 0}
+	t := delayTable{own: make([]delay, collectionCount), outliers: make([]outlierHistory, collectionCount), isLastRow: innerRowCount == 0, lastRaisingIndex: -1}
 	t.shared.value = initialDelay + time.Duration(innerRowCount)*Resolution
 	return t
 }
 
 func (t *delayTable) getDelay(collectionIndex int) time.Duration {
-	return max(t.shared.value, t.own[collectionIndex].value)
+	value := max(t.shared.value, t.own[collectionIndex].value)
+	if outliers := &t.outliers[collectionIndex]; t.isSaving && outliers.count >= minOutlierCount {
+		return max(value, outliers.lastAge)
+	}
+	return value
 }
 
 // lowerForEarnedBits lowers all delays, the faster the fuller the bucket is.
@@ -67,7 +93,11 @@ func (t *delayTable) lowerForEarnedBits(now time.Time, bits *bucket) {
 	}
 	logFactor := -maxDescentPerBit * bits.getSurplus() * bits.bitsPerSecond * elapsed.Seconds()
 	t.shared.value, t.descendedAt = t.shared.computeScaled(logFactor), now
+	t.isSaving = bits.balance < maxSavingFillRatio*bits.capacity
 	for index := range t.own {
+		if outliers := &t.outliers[index]; outliers.count > 0 && now.Sub(outliers.lastAt).Abs() > outlierLifetime {
+			*outliers = outlierHistory{}
+		}
 		if own := &t.own[index]; own.value > minDelay {
 			own.value = own.computeScaled(logFactor)
 		}
@@ -105,7 +135,15 @@ func (t *delayTable) noteLateRelease(late lateRelease, shortage float64) {
 	}
 	isWidespread := late.otherDeadlines.missedCount*metPerMissedDeadline > late.otherDeadlines.metCount
 	isFarTooLate := float64(age-farMargin) > farFactor*float64(t.shared.value)
-	if isWidespread || own.value <= t.shared.value && !isFarTooLate {
+	if outliers := &t.outliers[late.collectionIndex]; !isWidespread && late.acceptedAt.After(outliers.lastAt) &&
+		age > outlierFactor*max(own.value, t.shared.value)+farMargin && age <= timing.MaxUsualReleaseDelay {
+		*outliers = outlierHistory{outliers.count + 1, max(age, outliers.lastAge*3/4), late.polledAt}
+	}
+	// A collection that slows down gradually is never far too late, so none raises the shared delay twice in a row by itself.
+	if isWidespread || own.value <= t.shared.value && !isFarTooLate && late.collectionIndex != t.lastRaisingIndex {
+		if !isWidespread {
+			t.lastRaisingIndex = late.collectionIndex
+		}
 		t.shared.noteLateRelease(late.acceptedAt, late.polledAt, late.bitCount, shortage)
 		if own.value <= t.shared.value {
 			return

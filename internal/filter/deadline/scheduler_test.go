@@ -180,3 +180,37 @@ func TestCorrectedClockLeavesNoLongPause(t *testing.T) {
 		}
 	}
 }
+
+func TestGraduallySlowingCollectionDelaysNoOthers(t *testing.T) {
+	for _, collectionCount := range []int{2, 21} {
+		d := newSettledDriver(collectionCount)
+		startedAt := d.now
+		ages := d.runFor(time.Minute, func(index int) time.Duration {
+			if index == 0 {
+				return usualLatency + d.now.Sub(startedAt)/64
+			}
+			return usualLatency
+		})
+		if age := slices.Max(ages[1:]); age > 2*usualLatency {
+			t.Errorf("%d collections: while one slows down to %v, a release of another waits for %v", collectionCount, ages[0], age)
+		}
+	}
+}
+
+// Each slow block costs about 20 bits, so together they exceed the budget.
+func TestRareSlowBlocksDelayNoOtherCollections(t *testing.T) {
+	const slowLatency, slowBlockInterval = 300 * time.Millisecond, 5 * time.Second
+	for _, slowCount := range []int{4, 16} {
+		d, random := newSettledDriver(21), rand.New(rand.NewPCG(1, 1))
+		getLatency := func(index int) time.Duration {
+			if index < slowCount && random.IntN(int(slowBlockInterval/blockInterval)) == 0 {
+				return slowLatency
+			}
+			return usualLatency/2 + time.Duration(random.Int64N(int64(usualLatency)))
+		}
+		d.runFor(2*time.Minute, getLatency)
+		if age := slices.Max(d.runFor(2*time.Minute, getLatency)[slowCount:]); age > 4*usualLatency {
+			t.Errorf("beside %d collections with slow blocks, a release waits for %v, and the bucket has %.0f bits", slowCount, age, d.bucket.balance)
+		}
+	}
+}
