@@ -7,9 +7,9 @@ counted the collections that resumed together as 1 bit each. At 35dbc484, over 3
 
 | Sender | Budget, bit/s | v0.4.0 | Now |
 |---|---|---|---|
-| Without noise, one filter, 8 collections, a slow executor of 240 ms | 5 | 26 | 4.0 |
+| Without noise, one filter, 8 collections, a slow executor of 240 ms | 5 | 26 | 4.4 |
 | The same with an executor down | 5 | 224 | 4.9 |
-| Queueing model, 16 collections of 10 blocks/s, an executor down, one release in 50 delayed by 400 ms | 10 | 14.9 | 4.3 |
+| Queueing model, 16 collections of 10 blocks/s, an executor down, one release in 50 delayed by 400 ms | 10 | 14.9 | 1.8 |
 
 [The guarantees](../docs/internals/guarantees.md#the-timing-channel) have the new limit and its proof, and [the firewall](../docs/internals/firewall.md#timing) the rules.
 
@@ -37,7 +37,7 @@ It is not in the repository, and neither is the gate. Cells are the firewall's p
 | | 150 to 250 | 176 / 302 (16.6) | 186 / 301 (10.0) | 200 / 299 (9.8) |
 
 **Independence costs 3 to 7 ms of the median at 40,000 tx/s, and up to 20 under faults.** We chose it because a partner's outage must delay no other collection.
-Where v0.4.0 is faster, it exceeds its budget. None of this has run on separate machines yet.
+Where v0.4.0 is faster, it exceeds its budget. The three rules on recent certifications, repeated increases and outliers came later. With them, the two rows of 40,000 tx/s had 75 / 103 and 85 / 134, and those with killed nodes 158 / 297 and 199 / 308.
 
 In the queueing model of `experiments/timingchannel`, the median with one transaction per block at 1, 5, 20 and 50 blocks/s went from 17.0, 18.9, 21.3 and 22.9 ms to 17.3, 18.1, 20.8 and 22.5.
 
