@@ -41,6 +41,14 @@ Where v0.4.0 is faster, it exceeds its budget. The three rules on recent certifi
 
 In the queueing model of `experiments/timingchannel`, the median with one transaction per block at 1, 5, 20 and 50 blocks/s went from 17.0, 18.9, 21.3 and 22.9 ms to 17.3, 18.1, 20.8 and 22.5.
 
+## On 352 machines
+
+One run at 40,000 tx/s had a median firewall stage of 44 ms, against 57 with v0.4.0, and row 1's certification had a p99 of 27 against 38. That build also had [small blocks from every orderer](small-blocks.md)
+and the [rejected deferral](deferred-blocks.md), so the gain is not this policy's alone.
+
+**Such short runs spend the reserve.** The filters' balance fell from 1,200 bits to about 750 by second 40, and to 330 to 560 by second 59, while nodes were killed. A lasting load
+will have longer delays: in the model above, the median rose by about a tenth once the balance had settled.
+
 ## What failed, and what each rule gains
 
 | First attempt | Result | Rule now |

@@ -16,6 +16,8 @@ Its orderers get each block closer together than those of the traces.
 | 15% | One source | 5.6 / 22.4 | 15.0; 24.0 | 43.3 / 77.2 |
 | | **The first copy** | 5.5 / 20.1 | 13.9; 22.7 | 42.1 / 75.5 |
 
+On 352 machines at 40,000 tx/s, the limit of 64 KiB raised what an orderer sends from 2.6 to 4.0 MB/s, and the orderers are the busiest nodes there.
+
 ## Not built
 
 Both ran for 8 s per seed, in a copy whose verifier declared 0.6 ms per pairing and 0.17 ms per signature.
