@@ -66,6 +66,9 @@ func checkHistory(l layout, h history) []violation {
 	c.keyUses = collectKeyUses(l, calls)
 	c.records.recordTraffic(calls, h.CrossSections, c.observations)
 	c.records.recordMemberChangesAndRetentions(h)
+	for name, state := range c.records {
+		state.findMaxEarliest = func(at time.Duration) uint64 { return c.findRetainedPosition(name, "", at) }
+	}
 	byRequest := map[*request][]*call{}
 	for _, each := range calls {
 		c.checkOutcome(each)

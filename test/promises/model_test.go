@@ -24,6 +24,8 @@ type collectionState struct {
 	// memberChanges and retention are from history.
 	memberChanges []memberChange
 	retention     time.Duration
+	// findMaxEarliest returns the highest position that the retention can have made the earliest one by the given time, or zero.
+	findMaxEarliest func(at time.Duration) uint64
 }
 
 type outcomeKey struct {
@@ -63,6 +65,13 @@ func (s store) executeCall(c *call) result {
 	applied, returnedBytes := result{Status: client.StatusApplied}, 0
 	for index, o := range c.Request.Operations {
 		values, reason := t.executeOperation(o)
+		if o.Kind == "get" && len(applied.Values) < len(c.Values) {
+			source, position := t.findSource(o.From)
+			values[0] = source.expireTombstone(values[0], c.Values[len(applied.Values)], position, c.End)
+		}
+		if c.Reason == client.ReasonConditionFailed && c.OperationIndex == index && t.mayFailByExpiry(o) {
+			reason = client.ReasonConditionFailed
+		}
 		// The manual gives no order to two reasons that refuse one operation.
 		if (reason == "" || c.Reason == client.ReasonKeyProtected) && slices.ContainsFunc(o.listWrittenKeys(), t.state.isProtected) {
 			reason = client.ReasonKeyProtected
@@ -109,6 +118,29 @@ func (t *transaction) readRecord(dependency, key string) value {
 		return written
 	}
 	return t.store.readAt(t.call.Request.Collection, key, t.call.Position)
+}
+
+// findSource returns the collection that readRecord reads for dependency, and its position.
+func (t *transaction) findSource(dependency string) (*collectionState, uint64) {
+	if dependency != "" {
+		return t.store[dependency], t.call.Dependencies[dependency]
+	}
+	return t.state, t.call.Position
+}
+
+// expireTombstone returns reported if modeled is absent, and reported is too, since what may be the earliest position. Otherwise it returns modeled.
+func (s *collectionState) expireTombstone(modeled, reported value, readPosition uint64, at time.Duration) value {
+	if !modeled.Exists && reported == (value{Position: reported.Position}) && reported.Position > modeled.Position &&
+		reported.Position <= min(readPosition, s.findMaxEarliest(at)) {
+		return reported
+	}
+	return modeled
+}
+
+// mayFailByExpiry reports whether o requires that an absent key is unchanged since a position that may precede the earliest one.
+func (t *transaction) mayFailByExpiry(o operation) bool {
+	source, position := t.findSource(o.From)
+	return o.Kind == "require-unchanged-since" && !t.readRecord(o.From, o.Key).Exists && o.Position < min(position, source.findMaxEarliest(t.call.End))
 }
 
 func (t *transaction) writeRecord(key string, written value) {

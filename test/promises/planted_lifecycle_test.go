@@ -86,6 +86,14 @@ func buildLifecycleExample() *lifecycleExample {
 	retry := addCall("retry", nil)
 	retry.Request, retry.Position, retry.End = e.calls["ben"].Request, 0, expired.End
 	retry.result = result{Status: client.StatusUnknown, Reason: client.ReasonHistoryPruned}
+
+	// An absent key counts as deleted at the earliest position.
+	absent := addCall("absent", owner, operation{Kind: "get", Key: "unwritten"})
+	absent.Values, absent.End = []value{{Position: 4}}, expired.End
+	condition := addCall("condition", owner, operation{Kind: "require-unchanged-since", Key: "unwritten", Position: 3})
+	condition.result, condition.End = result{Status: client.StatusRefused, Reason: client.ReasonConditionFailed}, expired.End
+	absentQuery := addQuery("absent", queryGet, 6, item{Writes: []record{{"unwritten", value{Position: 4}}}})
+	absentQuery.Keys, absentQuery.End = []string{"unwritten"}, expired.End
 	return e
 }
 
@@ -155,6 +163,11 @@ func TestCheckerDetectsPlantedViolationsOfLifecycle(t *testing.T) {
 		{"outcome pruned early", promiseRetention, func(e example) {
 			e.queries["expired"].Kind, e.queries["expired"].Key, e.queries["expired"].Positions = queryOutcome, "never used", nil
 		}},
+		{"tombstone expires early", promiseReplay, func(e example) { e.calls["absent"].Values[0].Position = 6 }},
+		{"tombstone expires early in a query", promiseQueryContent, func(e example) { e.queries["absent"].Items[0].Writes[0].Position = 6 }},
+		{"record expires", promiseReplay, func(e example) { e.calls["absent"].Request.Operations[0].Key = "x" }},
+		{"condition fails after the earliest position", promiseReplay, func(e example) { e.calls["condition"].Request.Operations[0].Position = 6 }},
+		{"condition on a record fails by expiry", promiseReplay, func(e example) { e.calls["condition"].Request.Operations[0].Key = "x" }},
 		{"receipt pruned early", promiseRetention, func(e example) { e.calls["retry"].End = time.Hour }},
 	} {
 		e := buildLifecycleExample()
