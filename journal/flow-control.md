@@ -19,17 +19,17 @@ The pacer and the block budget count only the latency beyond `timing.MaxUsualRel
 | Case | Credit window | Age limit |
 |---|---|---|
 | The filters' delay steps from 100 to 500 ms | 0.55 | 0.55, or 2.4 while an older sample sets the floor |
-| To 1.5 s | 1.55 | 12, at 8,300 tx/s |
+| To 1.5 s | 2.5 | 12, at 8,300 tx/s |
 | It rises to 1.2 s within 2 s, at one origin | 1.25 | 17, at 6,100 tx/s |
 | Ordering varies from 250 to 1,000 ms | 1.1 | 1.1 |
-| Ordering takes 1 s at the only origin, with a delay of 400 ms | 1.45 | 6.8, at 16,300 tx/s |
+| Ordering takes 1 s at the only origin, with a delay of 400 ms | 1.7 | 6.8, at 16,300 tx/s |
 | Ordering stops for 500 ms | 0.49 | 0.49 |
 | Failover to an unused origin; to a restarted one | 0.45; 0.45 | 0.77; 0.79 |
 | Executors stop for 3 s | 2.9 | 2.9 |
 | Executors stop for 400 of every 1,200 ms, with a delay of 500 ms | 0.55 | 0.55 |
 | Start from idle, with a delay of 150 ms; of 500 ms | 0.28; **2.3** | 0.24; 1.0 |
 | Three times the capacity: the executors' longest queue, in s | 1.9 | 5.0 |
-| Transactions become ten times as expensive: the same | 5.7 | 33 |
+| Transactions become ten times as expensive: the same | 3.9 | 33 |
 
 An age limit opens faster from idle, since it needs no rate. But it is either open or closed: it needs 10 s to learn a higher floor, and admits everything that has waited when it reopens.
 Smaller shares cut its last two rows to 2.4 and 1.7 s, but a failover then halved its rate.
@@ -65,7 +65,10 @@ Executors had up to 960 MiB, against 680. At 160,000 tx/s, `one-shard` had a p99
 ## What shaped the rule
 
 - **A rate probe alone runs away.** Collections and companies share executors, so a larger window always raises one flow's own rate, at the others' cost. A decrease therefore follows a *rising* latency, which all flows see together, and probing ends at three times the target.
-- **A window of 800 ms of the rate was too tight.** On 132 noisy machines, a fault raised the firewall latency from 100 to 900 ms within 2 s, on idle executors, and origins held 1,700 tx/s for up to 2.3 s. The window now covers 2.4 s of the usual rate, which raised the table's last row from 3.9 s.
+- **A window of 800 ms of the rate was too tight.** On 132 noisy machines, a fault raised the firewall latency from 100 to 900 ms within 2 s, on idle executors, and origins held 1,700 tx/s for up to 2.3 s. The window then got room for 2.4 s of the usual rate.
+- **That room must follow the recent rate.** On 352 machines, a needed executor lost 1.3 of its 2 cores. The queue reached 5.5 s, above the filters' longest delay, and 590,000 arrivals were dropped.
+  The room is now 2 s of the lower of the usual and the recent rate. If the model's capacity falls to two thirds, a half and a third of the load, the longest queue is 2.0, 2.4 and 2.9 s, against 2.8, 4.0 and 6.5.
+  A sudden delay of 1.5 s holds work again, for a p99 of 2.5 s instead of 1.55. This has not run on separate machines.
 - **The first probes were too eager.** One in the first late period raised the queue of a burst from 3.6 to 5.4 s. Probes before the last one had taken effect compounded, and left a standing queue of 4 s.
 - **Unordered work is invisible to the other origins.** Counting it in full closes the window under slow ordering, and not counting it lets four origins overshoot. The allowance for it first stayed constant, which kept saturated executors at 1.5 times the target.
 - **The slowdown must not count one large block as a rate.** With the decayed sum of answers as its window, a faulty origin's blocks of 3.3 s each grew the lag past 15 s. With the measured rate it is 8.7 s, against 9.8 before.
@@ -75,6 +78,8 @@ Executors had up to 960 MiB, against 680. At 160,000 tx/s, `one-shard` had a p99
 
 ## Costs
 
+- The window grows by the target divided by the latency in each round trip, so it opens slowly behind a long delay. On 352 machines, a shared collection stepped from 1,500 to 50,000 tx/s at a firewall latency of about 650 ms,
+  and 4,185 arrivals were dropped in the first 5 s. Voters also requested slowdowns then, probably because all members' ramps together exceeded a cold limit.
 - A saturated collection's light clients wait about 0.8 s in the firewall instead of 0.25.
 - The filters' delay rises to that queue, and falls only gradually. That probably causes the slower return to normal latency above.
 - One client's endless calls at the step limit now queue 330 ms at the executors instead of 100. The pauses that prevented that took the filters' delay for execution time.

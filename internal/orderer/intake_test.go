@@ -171,8 +171,8 @@ func TestFloodAtAnotherOrdererLeavesThisOneItsShare(t *testing.T) {
 	c.subject = c.orderers[(subject.self.Index()+1)%len(c.orderers)].findLog(privateName)
 	c.startBacklog()
 	c.subject = subject
-	expectedCount := flowcontrol.InitialCredits / 8 / ledger.ComputeCredits(1, 0)
-	if count := c.countOrdered(1, 1000, func() []byte { return c.encodeSubmission(privateName, 1, nil) }); count < expectedCount*9/10 || count > expectedCount {
+	expectedCount := flowcontrol.InitialCredits / 8 / ledger.ComputeCredits(1, 4<<10)
+	if count := c.countOrdered(1, 1000, func() []byte { return c.encodeSubmission(privateName, 4<<10, nil) }); count < expectedCount*9/10 || count > expectedCount {
 		t.Errorf("%d submissions were ordered, expected about %d", count, expectedCount)
 	}
 }

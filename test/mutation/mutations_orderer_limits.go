@@ -9,7 +9,7 @@ func init() {
 		disable("Credits: an origin's guaranteed share", flowControl+"credits.go", "admitted < w.getGuaranteedCredits()"),
 		disable("Credits: a rising latency shrinks the window", flowControl+"window.go", "late.latency > baseLatency+TargetLatency/4"),
 		disable("Credits: room for a sudden latency", flowControl+"window.go", "latency <= timing.MaxUsualReleaseDelay && !wasSaturated"),
-		{"Credits: a constant latency is probed", flowControl + "window.go", "probeGain*w.size", "w.size"},
+		{"Credits: a constant latency is probed", flowControl + "window.go", "probeGain*w.getSize(now)", "w.size"},
 
 		{"Exemption: at most f orderers", mempool + "exemption.go", "< parameters.OrdererFaults", "<= parameters.OrdererFaults"},
 		{"Exemption: only an exempt voter postpones", mempool + "exemption.go", "p.isExempt(e.body) && ", ""},

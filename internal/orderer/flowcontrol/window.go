@@ -13,9 +13,11 @@ const (
 	TargetLatency = timing.MaxUsualReleaseDelay + 300*time.Millisecond
 	// An unused window halves in unusedHalfLife. For that time after a decrease, the executors count as saturated.
 	unusedHalfLife = 10 * time.Second
-	// A window covers a sudden latency of up to maxCoveredLatency at the usual rate. probeGain multiplies one that does not.
-	maxCoveredLatency = 3 * TargetLatency
-	probeGain         = 1.5
+	// A window covers spareGain times TargetLatency at the lower of the usual and the recent rate.
+	spareGain = 2.5
+	// probeGain multiplies a window that may be too small for a constant latency below maxProbedLatency.
+	maxProbedLatency = 3 * TargetLatency
+	probeGain        = 1.5
 	// usualPeriod is the time over which the usual rate is averaged, so that the start of an overload hardly raises it.
 	usualPeriod = 5 * TargetLatency
 )
@@ -23,13 +25,15 @@ const (
 // window is how much delivered work may be unanswered. See journal/flow-control.md.
 //
 // It grows to what the executors answer in TargetLatency at their best recent rate. While they are punctual, it also has
-// room for maxCoveredLatency at their usual rate. A longer latency alone does not shrink it, since a pure delay needs a
+// room for a sudden latency at their usual rate. A longer latency alone does not shrink it, since a pure delay needs a
 // larger window. Only a latency that keeps rising in a full window does: the executors then answer more slowly than blocks
 // arrive, so a larger window cannot raise their rate. If the latency is long but constant, the window is probed upward,
 // which raises either the rate or the latency.
 type window struct {
 	backlog
 	size, minSize float64
+	// spareSize replaces a smaller size, as far as the recent answers allow. It is zero after a decrease.
+	spareSize float64
 	// recentWork and usualWork are decayed sums of the answered work. At a constant rate, they are that of TargetLatency and of usualPeriod.
 	recentWork, usualWork  decayingValue
 	updatedAt, releasedAt  time.Time
@@ -58,7 +62,8 @@ func (w *window) getSize(now time.Time) float64 {
 		w.size = max(w.size*math.Exp2(-elapsed.Abs().Seconds()/unusedHalfLife.Seconds()), w.minSize)
 	}
 	w.updatedAt = now
-	return w.size
+	// Executors that lose most of their speed would take many seconds for all of spareSize.
+	return max(w.size, min(w.spareSize, spareGain*w.recentWork.getValue(now)))
 }
 
 // noteDelivered takes the work of each block. hasRelease means that the executors will release something for it.
@@ -72,8 +77,7 @@ func (w *window) noteDelivered(height uint64, work float64, hasRelease bool, now
 
 // noteAnswered takes the height of a verified release, and returns the last owed block that it answers.
 func (w *window) noteAnswered(height uint64, now time.Time) (last owedBlock, found bool) {
-	w.getSize(now)
-	previousWork, isFull := w.answeredWork, w.getWork() >= w.size*7/8
+	previousWork, isFull := w.answeredWork, w.getWork() >= w.getSize(now)*7/8
 	if last, found = w.removeThrough(height); found {
 		w.recentWork.addValue(w.answeredWork-previousWork, now)
 		w.size = max(w.size, last.measureRate(now)*TargetLatency.Seconds())
@@ -88,7 +92,7 @@ func (w *window) noteLatency(deliveredAt time.Time, isFull bool, now time.Time) 
 	late, latency := &w.late, now.Sub(deliveredAt)
 	wasSaturated := now.Sub(w.decreasedAt).Abs() < unusedHalfLife
 	if latency <= timing.MaxUsualReleaseDelay && !wasSaturated {
-		w.size = max(w.size, w.usualWork.value*maxCoveredLatency.Seconds()/usualPeriod.Seconds())
+		w.spareSize = spareGain * w.usualWork.value * TargetLatency.Seconds() / usualPeriod.Seconds()
 	}
 	if latency <= TargetLatency {
 		*late = latePeriods{}
@@ -104,11 +108,11 @@ func (w *window) noteLatency(deliveredAt time.Time, isFull bool, now time.Time) 
 	case !isFull:
 	case late.latency > baseLatency+TargetLatency/4:
 		w.size, baseLatency = max(min(w.size, w.recentWork.value), w.minSize), late.latency
-		w.changedAt, w.decreasedAt = now, now
-	case late.baseLatency == 0 || late.latency >= maxCoveredLatency || wasSaturated && late.latency < 3*TargetLatency/2:
+		w.spareSize, w.changedAt, w.decreasedAt = 0, now, now
+	case late.baseLatency == 0 || late.latency >= maxProbedLatency || wasSaturated && late.latency < 3*TargetLatency/2:
 	case deliveredAt.Sub(w.changedAt) > 3*TargetLatency/2:
 		// Every block of this period has found the last change in effect.
-		w.size, w.changedAt = probeGain*w.size, now
+		w.size, w.changedAt = probeGain*w.getSize(now), now
 	}
 	*late = latePeriods{baseLatency: baseLatency}
 }

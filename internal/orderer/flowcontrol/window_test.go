@@ -16,11 +16,11 @@ func TestFaultsCostTimeAndNoLoad(t *testing.T) {
 		maxP99     time.Duration
 	}{
 		{"usual largest delay", func(c *modelCluster, _ time.Duration) { c.releaseDelay = timing.MaxUsualReleaseDelay }, 600 * millisecond},
-		{"delay of 1.5 s", func(c *modelCluster, _ time.Duration) { c.releaseDelay = 1500 * millisecond }, 1700 * millisecond},
+		{"delay of 1.5 s", func(c *modelCluster, _ time.Duration) { c.releaseDelay = 1500 * millisecond }, 2700 * millisecond},
 		{"delay rises to 1.2 s after a failover", func(c *modelCluster, elapsed time.Duration) {
 			c.releaseDelay, c.originCount = min(100*millisecond+elapsed/2, 1200*millisecond), 1
 		}, 1300 * millisecond},
-		{"delay of 2.2 s", func(c *modelCluster, _ time.Duration) { c.releaseDelay = 2200 * millisecond }, 3500 * millisecond},
+		{"delay of 2.2 s", func(c *modelCluster, _ time.Duration) { c.releaseDelay = 2200 * millisecond }, 5 * time.Second},
 		{"ordering takes 1 s at one origin", func(c *modelCluster, _ time.Duration) {
 			c.orderingDelay, c.releaseDelay, c.originCount = time.Second, 400*millisecond, 1
 		}, 2500 * millisecond},
@@ -89,7 +89,7 @@ func TestOverloadKeepsExecutorsBusyAndTheirQueueShort(t *testing.T) {
 		first, last := c.runFor(20*time.Second, nil), c.runFor(20*time.Second, nil)
 		t.Logf("%s: %v, and then %v", test.name, first, last)
 		if min(first.completedRate, last.completedRate) < test.capacity*95/100 || first.maxQueue > test.maxFirstQueue ||
-			last.maxQueue > maxCoveredLatency || last.rejectionCount > len(last.latencies)/50 {
+			last.maxQueue > maxProbedLatency || last.rejectionCount > len(last.latencies)/50 {
 			t.Errorf("%s: expected 95%% of %d tx/s, a queue of at most %v, and lasting rejections of at most 2%%", test.name, test.capacity, test.maxFirstQueue)
 		}
 	}
@@ -103,5 +103,28 @@ func TestUnusedWindowDecays(t *testing.T) {
 	c.offeredRate, c.capacity = 20_000, 500
 	if result := c.runFor(5*time.Second, nil); result.maxQueue > 3*time.Second {
 		t.Errorf("expensive transactions after an idle minute: %v", result)
+	}
+}
+
+// The window of a punctual cluster has room for a longer latency, which must not become a queue.
+func TestSuddenLossOfCapacityKeepsTheQueueBelowTheFiltersLongestDelay(t *testing.T) {
+	for capacity, maxQueue := range map[int]time.Duration{13_333: 2200 * time.Millisecond, 10_000: 2500 * time.Millisecond, 6667: 3200 * time.Millisecond} {
+		c := newModelCluster()
+		c.runFor(20*time.Second, nil)
+		c.capacity = capacity
+		result := c.runFor(20*time.Second, nil)
+		if t.Logf("capacity %d: %v", capacity, result); result.maxQueue > maxQueue || result.completedRate < capacity*95/100 {
+			t.Errorf("with capacity %d, expected 95%% of it and a queue of at most %v", capacity, maxQueue)
+		}
+	}
+}
+
+// No release is punctual, so only probes can open the window.
+func TestWindowOpensBehindALongDelay(t *testing.T) {
+	c := newModelCluster()
+	c.offeredRate, c.releaseDelay = 3000, 1500*time.Millisecond
+	c.runFor(time.Minute, nil)
+	if result := c.runFor(5*time.Second, nil); result.completedRate < c.offeredRate*95/100 {
+		t.Errorf("after a minute: %v", result)
 	}
 }
