@@ -57,3 +57,21 @@ draft bounded that search by the request's height. A faulty sibling could then h
 `TestLaggingShardAgreesOnRetriesAtTheExpiry` stops a whole shard, retries a cross-shard payment in the outcome's last second and
 in the next two, and restarts the shard once the other has dropped the outcome. About one random seed in 40 begins with 25 hours
 of virtual time, retries its first transactions after 24, and submits them as new ones after the expiry.
+
+## Random idempotency keys, for days
+
+A key that does not begin with the time needs the full filters of every run. `BenchmarkOutcomeDays` models 3,000 such keys a second on a machine with 8 GiB, with the outcomes and the memory divided by 64.
+These are single runs on a busy machine, in microseconds per lookup. The first ran longest, partly beside a test suite, so its later figures are too high by an unknown factor.
+
+| After | Half a day | 1 day | 2 days | 3 days | 4 days |
+|---|---|---|---|---|---|
+| A table cache of 192 MiB | 1.2 | 9.5 | 40 | 72 | 76 |
+| A cache that follows the memory: 1.2 GiB | 0.9 | 1.5 | 1.8 | 3.0 | 16.2 |
+| And no search of runs whose outcomes have all expired | 0.9 | 1.5 | 1.7 | 2.0 | 3.6 |
+
+Separate tables for each period could also be deleted whole, but would add a second kind of run to every read, merge and snapshot. The index therefore still has 145 bytes per live outcome after four days.
+
+## What the disks store and write
+
+`experiments/largestate/disks.sh` ran 45% puts of 200 bytes and 55% transfers on one cluster, on four cores. At 1,250 tx/s an orderer stored 607 and 637 bytes per transaction in two runs, and wrote 2,300 and 2,700.
+An executor stored 280 and 294, and wrote about 460. At 6,250 tx/s, which gave larger blocks, the orderer stored 521 and 546, and wrote about 570. Its extra writes therefore come with each block, not with each transaction. They were left as they are.

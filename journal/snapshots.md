@@ -84,3 +84,14 @@ one included. The load was 5,000 transactions a second for 130 s, each with 10 i
 |---|---|---|---|---|
 | v0.4.0 | 50.7 s | 19% | | 20.4 GB, 2.3 GB |
 | External sort and pacing | 0.15 s | None | 202 ms | 5.2 GB, 4.1 GB |
+
+### Ten times the records
+
+One executor, whose files left the page cache once a second, took 80,000 inserts of 64 bytes a second on the same four cores. The largest snapshot that completed had 1.1 GB.
+
+| Records | Store | Longest commit gap | Peak resident memory | Restart after a kill, three times |
+|---|---|---|---|---|
+| 3.2 million | 0.65 GB | 330 ms | 0.5 GB | 393 to 577 ms |
+| 32 million | 5.3 GB | 488 ms | 1.1 GB | 201 to 406 ms |
+
+The memory was not broken down. The table cache, which grows with use up to its limit, is the likely difference.

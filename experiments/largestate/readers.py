@@ -59,7 +59,7 @@ def start_reader(reader, profile_path):
         return None, lambda: 0
     if reader.startswith("mirror"):
         count_rows = lambda: sqlite3.connect(database_path).execute("SELECT max(rowid) FROM cordon_history").fetchone()[0] or 0
-        return start("mirror", "maker", database_path, "--prefix", "document/" if reader == "mirror-snapshot" else ""), count_rows
+        return start("mirror", "maker", database_path, *(["--prefix", "document/"] if reader == "mirror-snapshot" else [])), count_rows
     if reader == "gateway":
         process = start("gateway", "--listen", "127.0.0.1:8099", "--token-file", f"{directory}/token")
         time.sleep(1)
