@@ -35,7 +35,7 @@ func listPrograms(observations []observation) []Program {
 }
 
 // summarizeFormat returns the median format in list, and the companies whose approval most of its nodes lack.
-// Only voters see the other members' approvals, so they take precedence. A node of v0.2.0 reports neither value.
+// Only voters see the other members' approvals, so they take precedence.
 func summarizeFormat(list []progress) (format ledger.Format, missingApprovals []string) {
 	reporters := slices.DeleteFunc(slices.Clone(list), func(p progress) bool { return p.Format == 0 && len(p.MissingFormatApprovals) == 0 })
 	if known := slices.DeleteFunc(slices.Clone(reporters), func(p progress) bool { return p.Format == 0 }); len(known) > 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
@@ -83,5 +84,22 @@ func TestAdditionIsSkippedOnlyIfInvitationMustBeRefused(t *testing.T) {
 		if isSkipped != expectsRefusal || errors.Is(err, provision.ErrOpenDependent) != expectsRefusal || !expectsRefusal && err != nil {
 			t.Errorf("%s: isSkipped is %v and the invitation gives %v, expected a refusal: %v", name, isSkipped, err, expectsRefusal)
 		}
+	}
+}
+
+// Seed 506891 closed one of two collections that read each other, which the command refuses, and then waited for ever.
+func TestSimulatorClosesNoSingleCollectionOfCycle(t *testing.T) {
+	const b ledger.CompanyID = 2
+	w := startWorld(t, NewTopology(1, 0, 0, 0, "b+a+c", "b+a+d+e"))
+	east, west := w.FindCollection("b+a+c"), w.FindCollection("b+a+d+e")
+	joinCollection := func(collection *ledger.Collection, company ledger.CompanyID) {
+		require.NoError(t, require.Value(w.ApproveAddition(collection, company))())
+		require.NoError(t, w.RunFor(5*time.Second))
+	}
+	joinCollection(west, 3)
+	joinCollection(east, 4)
+	joinCollection(east, 5)
+	if w.buildMembershipChange(w.monitor.findChain(east.ID), b, true, 1, 3, 4, 5) != nil {
+		t.Error("the simulator approves the closure of east alone, expected a refusal while west is open")
 	}
 }

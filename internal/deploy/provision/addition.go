@@ -22,7 +22,7 @@ func FindLastAddition(collection *ledger.Collection) (last *ledger.Approval) {
 }
 
 // ListUnfinishedAdditions returns wire.NodeConfig.UnfinishedAdditions. It is empty without an approved removal or closure, since
-// the logs' holds then suffice, and before the approval of format 4, since v0.3.0 refuses an update with that field.
+// the logs' holds then suffice, and before the approval of format 4, which introduced them.
 func (m *Member) ListUnfinishedAdditions() []string {
 	hasChange := func(collection *ledger.Collection) bool { return len(collection.ListMembershipChanges()) > 0 }
 	if !m.GetApprovedFormat().GetRules().HasVersionHolds || !slices.ContainsFunc(m.Directory.Collections, hasChange) {

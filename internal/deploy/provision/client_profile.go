@@ -132,7 +132,7 @@ func (m *Member) buildProfile(
 func (m *Member) encodeClientDirectory(collections []*ledger.Collection) *wire.Directory {
 	directory := proto.CloneOf(m.encodeDirectory(collections, false))
 	directory.LastRefusedKey, directory.LogRetentions = nil, nil
-	// A client of v0.3.0 cannot parse a join block of format 4. The company's approval of its own addition names the same members.
+	// A client needs no join block, since the company's approval of its own addition names the same members.
 	directory.Delegations, directory.Restarts, directory.JoinPoints = nil, nil, nil
 	directory.Approvals = m.listMembershipApprovals(collections)
 	for _, collection := range collections {
