@@ -18,9 +18,20 @@ A peer is killed after 14 s. The variants alternated, and each figure is one run
 
 The histories of the last three runs were checked, and passed. The gap of 951 ms came with the same small lag, so it has another cause: after the crash the shard is overloaded.
 
+Those runs preceded the credit window and the hard timing budget. With both, and the final copier, the gap depends on what else the machine runs, which slows the executor further:
+
+| Load average on 32 cores | Longest gap, ms |
+|---|---|
+| 45 to 105 | 586; 587; 1,073 |
+| 170 to 185 | 891; 1,156; 4,089 |
+| 190 to 270, and a crash during the first snapshot | 1,755; 3,141; 4,573 |
+
+The gap is about the lag at the crash, divided by the executor's rate. A snapshot took a fifth of that executor's CPU time, and raised its lag to 18,000 transactions.
+Pages of 4 MiB, a delay of 40 ms after a recent copy, and a restart of the snapshot's pace gave 444, 854 and 1,028 ms beside the first row, and 964 and 2,151 beside the last. That is within the noise, so they were not kept.
+
 ## Decision
 
-Both options meet 1 s. The digests were chosen because they:
+Both options met 1 s in the first table. The digests were chosen because they:
 
 - need no format, whereas the checkpoint interval is a validity rule, and a collection may stay in format 4 for good;
 - cost nothing while no executor lags, whereas eight times the checkpoints are eight times the syncs, threshold signatures and votes;

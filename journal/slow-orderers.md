@@ -46,6 +46,21 @@ The SDK's margin for a slow origin was 15 ms. It is now half of the reference, f
 - **That releases were lost after stalls.** The simulator had reordered a paused host's messages.
 - **That returning nodes slow the others.** In `experiments/leaderkill` the p99 rose to 0.9 s at their return, but only while they shared the others' cores. With a core of their own, it did not rise, in one run with one company.
 
+## A starved voter that every quorum needs
+
+On 352 machines, one cluster lost its leader and then needed an orderer that had lost 1.06 of its two cores. Its company had a commit gap of 4.8 s and dropped 16,000 transactions, against 1.1 s and none with v0.4.0.
+Three terms in a row ended after 1.3 to 2.1 s. The other two voters' timeouts do not include a peer's lateness, and the starved one joined their complaints. Each new term added reports, an opening block and repeated offers to its work.
+
+Such a voter now waits for its own timeouts. In a simulation, it ran for 60 ms between stalls of 100 to 300 ms, under 500 tx/s. Cells are the terms in the 8 s after the kill, and the p99 in s.
+
+| Seed | 0 | 1 | 2 | 3 |
+|---|---|---|---|---|
+| Before | 2; 0.6 | 5; 5.5 | 5; 0.5 | 7; 4.8 |
+| After | 1; 0.6 | 1; 4.4 | 1; 0.5 | 1; 3.5 |
+
+**That removes the leader changes, and not the overload.** In seeds 1 and 3 the voter never worked off its backlog, and the longest gaps were 2.6 and 1.7 s, against 2.6 and 2.7. The cause was not traced.
+The simulated clients' retries add to that backlog, and the credit window admits seconds of load while ordering stalls. The run on 352 machines has not been repeated.
+
 ## What stands in the way
 
 After a fault, a private transaction of another shard than the seat's passes the slowest remaining orderers three times: for availability, notarization and finalization. It also waits for the previous notarization.

@@ -26,7 +26,7 @@ func (r *Replica) noteComplaint(voter ledger.NodeID, term uint64) {
 // honest. Otherwise a leader could stay by serving just enough voters promptly, and only its own cluster can
 // compare it with orderers at the same site. A member with too many faults can end only its own leaders' terms.
 func (r *Replica) joinComplaints() {
-	if timing.GetRemaining(complaintLifetime, r.complainedAt, r.env.Now()) > 0 || r.isAwaitingOwnDisk() {
+	if timing.GetRemaining(complaintLifetime, r.complainedAt, r.env.Now()) > 0 || r.isAwaitingOwnDisk() || r.isDelayingQuorum() {
 		return
 	}
 	if max(r.countComplaints(r.Self.Cluster()), r.countComplaints(r.GetLeader().Cluster())) > r.committee.faults {
@@ -39,6 +39,24 @@ func (r *Replica) joinComplaints() {
 // Its progress timer runs until then, so it still complains about a leader that fails.
 func (r *Replica) isAwaitingOwnDisk() bool {
 	return r.rules.Term > r.getCommittedTerm() && r.timeouts.getSyncTimeout() > r.timeouts.getLeaderTimeout()
+}
+
+// isDelayingQuorum reports whether every quorum needs this voter, and its lack of CPU time alone can exceed the others' timeouts.
+// Another leader would then do no better, and each new term would add to its work. Its own timeouts, which include its lateness, still run.
+func (r *Replica) isDelayingQuorum() bool {
+	leader := r.GetLeader()
+	return r.GetPeakLateness != nil && r.GetPeakLateness() > minRelayTimeout && r.needsEveryConnectedVoter() && leader != r.Self && !r.env.IsLinkDown(leader)
+}
+
+// needsEveryConnectedVoter reports whether f voters of this cluster are disconnected.
+func (r *Replica) needsEveryConnectedVoter() bool {
+	downCount := 0
+	for index := range r.committee.getClusterSize() {
+		if r.env.IsLinkDown(r.Self.Cluster().Orderer(index)) {
+			downCount++
+		}
+	}
+	return downCount > 0 && downCount >= r.committee.faults
 }
 
 func (r *Replica) countComplaints(cluster ledger.ClusterID) (count int) {

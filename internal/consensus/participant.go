@@ -30,6 +30,8 @@ type Config struct {
 	ConfirmChain func(chain []*Block, confirm, refute func())
 	// GetTimeoutExtension returns the delay of a commit that an overload explains. It must be bounded.
 	GetTimeoutExtension func() time.Duration
+	// GetPeakLateness, if set, returns the longest recent wait of this orderer's events for a core.
+	GetPeakLateness func() time.Duration
 	// GetBlockInterval returns the time between blocks that the members' load requires. Nil means zero.
 	GetBlockInterval func() time.Duration
 	// Speeds compares the other orderers of Self's cluster. Call Replica.Advance after it has changed.

@@ -23,6 +23,7 @@ func (l *collectionLog) buildConsensusConfig() consensus.Config {
 	config := consensus.Config{
 		Self: l.self, Directory: l.directory, Collection: l.collection, Committee: l.committee, Signer: l.signer,
 		GetTimeoutExtension: l.budgetShare.GetTimeoutExtension, IsFormerMember: l.isExcludedPeer, SharesDependent: l.sharesDependent,
+		GetPeakLateness: l.budgetShare.GetPeakLateness,
 		GetBlockInterval: func() time.Duration {
 			return max(l.schedule.GetInterval(), l.budgetShare.GetToleratedInterval())
 		},

@@ -87,6 +87,9 @@ func (s *Share) findInterval(getStep func(*requestTable, time.Time) step) time.D
 // NoteDelivery runs for each delivered block.
 func (s *Share) NoteDelivery() { s.deliveredAt = s.budget.env.Now() }
 
+// GetPeakLateness returns the longest recent wait of this orderer's events for a core.
+func (s *Share) GetPeakLateness() time.Duration { return s.budget.probe.getPeakLateness() }
+
 // GetTimeoutExtension returns the delay of a commit that the members' requests and this orderer's own load explain.
 // It does not depend on missing blocks or votes, which a faulty leader could withhold.
 func (s *Share) GetTimeoutExtension() time.Duration {
