@@ -58,8 +58,10 @@ Such a voter now waits for its own timeouts. In a simulation, it ran for 60 ms b
 | Before | 2; 0.6 | 5; 5.5 | 5; 0.5 | 7; 4.8 |
 | After | 1; 0.6 | 1; 4.4 | 1; 0.5 | 1; 3.5 |
 
-**That removes the leader changes, and not the overload.** In seeds 1 and 3 the voter never worked off its backlog, and the longest gaps were 2.6 and 1.7 s, against 2.6 and 2.7. The cause was not traced.
-The simulated clients' retries add to that backlog, and the credit window admits seconds of load while ordering stalls. The run on 352 machines has not been repeated.
+**That removes the leader changes, and not the overload.** In seeds 1 and 3 the voter never worked off its backlog, and the longest gaps were 2.6 and 1.7 s, against 2.6 and 2.7.
+In seed 1, blocks grew to 1,100 transactions, and the simulated clients retried over 1,000 a second, far more than the SDK would. The starved voter verified each copy.
+It also got 1,375 availability messages in the first second, against 417 in seed 2, since overdue batches are voted to every voter. The credit window admits seconds of load while ordering stalls, and nothing bounds a block by what the slowest needed voter can check.
+The run on 352 machines has not been repeated.
 
 ## What stands in the way
 
