@@ -38,3 +38,5 @@ Two combinations failed, and each has a subtest of `TestLoadsAndFiles`:
 - **A repeated put after a purge stored the content again.** Only its last transaction met the idempotency key, so the chunks reached the history and the feed under a new upload. A put of several chunks now looks up its outcome first.
   A purge that completes between that lookup and the next transaction, with a first attempt that was still in flight, remains possible; purging again erases the copy.
 - **A loaded export had only damaged files.** A read refused chunks that were newer than their manifest, and a load writes them in the order of keys. The sizes and the digest now decide alone.
+
+One user's 32 slow uploads also took every transfer slot of a gateway. A user now gets half of the slots in each collection. Slots are not evicted, so slow uploads to two collections can still take all.

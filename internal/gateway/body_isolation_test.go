@@ -111,3 +111,33 @@ func TestEvictedTransactionThatWasSentIsUnknown(t *testing.T) {
 		t.Errorf("the evicted transaction got %s, expected status 504 and an unknown outcome", response.Body)
 	}
 }
+
+func TestSlowTransfersBlockNoOtherUserOrCollection(t *testing.T) {
+	g := openTestGateway(t, time.Hour)
+	var owner *caller
+	for _, owner = range g.identities.Load().callers {
+		break
+	}
+	// A load without a format has been admitted once its error says so.
+	postLoad := func(ctx context.Context, userName, collection, parameters string, body io.Reader) *httptest.ResponseRecorder {
+		from, recorder := *owner, &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
+		from.user.Name = userName
+		g.serveCaller(&from, recorder, httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/collections/"+collection+"/loads?check=true"+parameters, body))
+		return recorder.ResponseRecorder
+	}
+	var uploads sync.WaitGroup
+	defer uploads.Wait()
+	for range maxGroupTransferCount {
+		body, input := io.Pipe()
+		defer input.CloseWithError(io.ErrUnexpectedEOF)
+		uploads.Go(func() { postLoad(t.Context(), "ana", "all", "&format=jsonl", body) })
+		require.Value(input.Write([]byte(" ")))
+	}
+	for group, isAdmitted := range map[transferGroup]bool{{"ana", "all"}: false, {"ben", "all"}: true, {"ana", "maker"}: true} {
+		ctx, cancel := context.WithTimeout(t.Context(), map[bool]time.Duration{false: 50 * time.Millisecond, true: 20 * time.Second}[isAdmitted])
+		response := postLoad(ctx, group.userName, group.collection, "", nil)
+		if cancel(); strings.Contains(response.Body.String(), "format") != isAdmitted {
+			t.Errorf("a load of %v got %s, expected isAdmitted %t", group, response.Body, isAdmitted)
+		}
+	}
+}

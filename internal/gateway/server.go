@@ -16,8 +16,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"pinegate.example/cordon/internal/boundedfile"
 	"pinegate.example/cordon/internal/logqueue"
 	"pinegate.example/cordon/internal/pagebudget"
@@ -71,9 +69,8 @@ type gateway struct {
 	timeout     time.Duration
 	mux         *http.ServeMux
 	// stopping ends when the shutdown begins.
-	stopping                            context.Context
-	byteBudget, fetchSlots, streamSlots *pagebudget.Budget
-	transferSlots                       *semaphore.Weighted
+	stopping                                           context.Context
+	byteBudget, fetchSlots, streamSlots, transferSlots *pagebudget.Budget
 }
 
 // Run serves until ctx ends, and then finishes the requests in progress. It prints its URL once it listens.
@@ -152,7 +149,7 @@ func newGateway(stopping context.Context, timeout time.Duration) *gateway {
 	g := &gateway{
 		timeout: timeout, stopping: stopping, byteBudget: pagebudget.NewBudget(maxHeldBytes, maxHeldBytes),
 		fetchSlots: pagebudget.NewBudget(maxFetchCount, maxGroupFetchCount), streamSlots: pagebudget.NewBudget(maxStreamCount, maxGroupStreamCount),
-		transferSlots: semaphore.NewWeighted(maxTransferCount),
+		transferSlots: pagebudget.NewBudget(maxTransferCount, maxGroupTransferCount),
 	}
 	g.metrics = g.buildMetrics()
 	g.mux = g.buildMux()

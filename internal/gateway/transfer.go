@@ -14,6 +14,7 @@ import (
 	"pinegate.example/cordon/client/bulk"
 	"pinegate.example/cordon/internal/clientjson"
 	"pinegate.example/cordon/internal/importer"
+	"pinegate.example/cordon/internal/pagebudget"
 )
 
 // A transfer is a load, or a request for a file. It streams its body, and the gateway's timeout applies to each of its transactions and
@@ -22,9 +23,13 @@ const (
 	filePath  = collectionPath + "/file"
 	loadsPath = collectionPath + "/loads"
 	// maxLoadBytes bounds the body of a load, which the gateway holds in a temporary file.
-	maxLoadBytes     = 1 << 30
-	maxTransferCount = 32
+	maxLoadBytes = 1 << 30
+	// A transfer can take hours and is never evicted, so one transferGroup gets only a part of the slots.
+	maxTransferCount, maxGroupTransferCount = 64, 32
 )
+
+// transferGroup is the pagebudget.Account.Group of a transfer's slot.
+type transferGroup struct{ userName, collection string }
 
 var loadParameters = []string{"key...", "prefix", "value", "format", "encoding", "header_line", "skip_lines...", "record_lines...", "check"}
 
@@ -37,10 +42,12 @@ func (e *exchange) runTransfer(route *route) error {
 	}
 	ctx, cancel := context.WithTimeout(e.ctx, e.timeout)
 	defer cancel()
-	if e.transferSlots.Acquire(ctx, 1) != nil {
-		return newProblem(codeOverloaded, "the loads and file requests in progress have reached the limit of %d", maxTransferCount)
+	slot := e.transferSlots.NewHolder(&pagebudget.Account{Group: transferGroup{e.user.Name, e.collection}, StartedAt: e.startedAt}, func() {})
+	if slot.Acquire(ctx, 1) != nil {
+		return newProblem(codeOverloaded, "the loads and file requests in progress have reached the limit of %d for this user and collection, or %d in all",
+			maxGroupTransferCount, maxTransferCount)
 	}
-	defer e.transferSlots.Release(1)
+	defer slot.Release()
 	controller := http.NewResponseController(e.writer)
 	if e.request.ContentLength == 0 {
 		_ = controller.SetReadDeadline(time.Time{}) // As in readBody.
