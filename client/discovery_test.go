@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -112,6 +113,42 @@ func TestDiscoveredKeysAreMalformedInFormat4(t *testing.T) {
 		}
 		if _, err := c.Evaluate(t.Context(), EvaluationQuery{Collection: "a"}, Call("c", "f", nil)); !strings.Contains(fmt.Sprint(err), "needs format 5") {
 			t.Errorf("an evaluation in format 4 returned %v", err)
+		}
+	})
+}
+
+// sharedStateSource uses each kind of value that all calls of a version share. The race detector checks that none changes it.
+const sharedStateSource = `
+RATES = {"a": [1, 2, 3], "b": [4, 5]}
+NAMES = sorted(RATES)
+def build_scaler(factors): return lambda value, offsets=[1, 2]: sum([value * factor for factor in factors]) + sum(offsets)
+scale = build_scaler(RATES["a"])
+def bill_keys(account): return [write("{0}account/%d" % account), write_under("{0}bill/")]
+def bill_discover(records, account): return [write("{0}bill/%d" % account)]
+def bill(ctx, account):
+    total = sum([scale(rate) for _ in range(20) for name in NAMES for rate in RATES[name]]) + (ctx.get_json("{0}account/%d" % account) or 0)
+    ctx.put_json("{0}account/%d" % account, total)
+    ctx.put_json("{0}bill/%d" % account, RATES)
+    ctx.emit("billed", {"names": NAMES, "rates": dict(RATES.items())})
+    return total
+`
+
+func TestParallelCallsWithDiscoveredKeysLoseNoUpdate(t *testing.T) {
+	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
+		const accountCount, billCount, amount = 32, 3, 20 * (6*15 + 3*5)
+		c := l.openClient()
+		require.Value(c.ApproveContract(t.Context(), "a", Contract{Name: "stock", Source: []byte(sharedStateSource)}))
+		var calls sync.WaitGroup
+		var sum atomic.Int64
+		for index := range accountCount * billCount {
+			calls.Go(func() {
+				receipt := require.Value(c.Submit(t.Context(), newStockCall("bill", index%accountCount)))
+				sum.Add(int64(require.Value(strconv.Atoi(string(receipt.Values[0].Data)))))
+			})
+		}
+		calls.Wait()
+		if expected := int64(accountCount * amount * billCount * (billCount + 1) / 2); sum.Load() != expected {
+			t.Errorf("the calls returned %d in total, expected %d", sum.Load(), expected)
 		}
 	})
 }

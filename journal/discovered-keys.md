@@ -24,3 +24,10 @@ the canonical digest, the home shard and the outcome shards come from the encodi
 - Executors could name the missing key in the reply. That reply records nothing, so a replayed submission would keep revealing data. The SDK instead runs the call itself after a miss.
 - Discovery only by running the call needs no second function, but takes a round trip for each key, 2,000 for a pallet. It remains the default for calls that follow one or two links.
 - Putting the keys into the call's own list, and matching retries on the unbound digest, would make every attempt another encoding with its own outcome shards.
+
+## Review (model-written)
+
+The argument for at most once held on reading: the list changes neither the outcome record, nor the shards that check it, nor a claim's digest, and a generated key never moves after its first attempt.
+A list that makes a refusal final withholds the request from a proof. In format 4 a list is malformed before planning, as in v0.4.0. Each listed key and each prefix passes the checks of a user's rights.
+Random simulator runs that start in format 5 now discover the destination of each contract call, with a spare key: 500 seeds made 1,272 such calls across upgrades and faults, and passed.
+`test/promises` has no such call, and none has been tested beside a `send`.

@@ -22,3 +22,6 @@ A path for small integers and a table of one-byte strings saved 28 of its 301 al
 
 With the credit window too, three runs completed 17,917, 18,633 and 18,613 of 20,000 offered tx/s, and an earlier one 19,719. The four cores are then nearly saturated: about 77 µs for each transaction at the executor,
 43 in the generator and 44 at the orderers. Alternating with those three, v0.4.0 completed 2,117, 1,985 and 2,858 of 4,000.
+
+**Review (model-written).** No input of an execution was found outside the compared ones. The golden logs of all formats and `TestCallsMatchSerialExecution` pass under the race detector.
+CI's run of that detector had no test that was written for these goroutines, so `TestParallelCallsWithDiscoveredKeysLoseNoUpdate` now shares a version's globals and closures among them.

@@ -16,7 +16,8 @@ const (
 	poolContract = "pool"
 	poolPrefix   = "pool/"
 	poolKeyCount = 5
-	// A source has one of revisionCount revisions, so an upgrade may return to earlier code.
+	// A source has one of revisionCount revisions, so an upgrade may return to earlier code. The revisions from
+	// revisionCount on discover the destination, and replace the others in a world that starts with discovered keys.
 	revisionCount = 4
 	// contractBurstCount bounds the contract load of a run. Every upgradePeriod-th burst races with an upgrade.
 	contractBurstCount = 9
@@ -26,12 +27,16 @@ const (
 // buildPoolSource returns a contract that moves an amount between two records. Each
 // revision has other keys, and so other shards, and only the even ones protect them.
 func buildPoolSource(revision int) []byte {
+	destinationKeys := "write(list_keys(args)[1])"
+	if revision >= revisionCount {
+		destinationKeys = fmt.Sprintf("write_under(%q)", poolPrefix)
+	}
 	return fmt.Appendf(nil, `REVISION = %d
 PROTECTED_PREFIXES = [] if REVISION %% 2 else [%q]
 def list_keys(args):
     return [%[2]q + str((index + REVISION) %% %d) for index in args["indexes"]]
 def move_keys(args):
-    return [write(key) for key in list_keys(args)] + [read(args["key"], args["collection"])]
+    return [write(list_keys(args)[0]), %[4]s, read(args["key"], args["collection"])]
 def move(ctx, args):
     source, destination = list_keys(args)
     ctx.put_json(destination, (ctx.get_json(destination) or 0) + args["amount"])
@@ -41,7 +46,7 @@ def move(ctx, args):
     ctx.put_json(source, remaining)
     ctx.emit("moved", 6 // args["amount"])
     return [REVISION, remaining, ctx.company, ctx.time_ns, ctx.get_json(args["key"], args["collection"])]
-`, revision, poolPrefix, poolKeyCount)
+`, revision, poolPrefix, poolKeyCount, destinationKeys)
 }
 
 func formatPoolKey(index int) string { return fmt.Sprint(poolPrefix, index%poolKeyCount) }
@@ -120,7 +125,10 @@ func (l *contractLoad) submitRecord(c *Client, record *contractRecord, body *wir
 
 // startUpgrade has every member approve one revision. Now and then one dissents.
 func (l *contractLoad) startUpgrade(w *World) {
-	agreed := w.Random.IntN(revisionCount)
+	agreed, firstRevision := w.Random.IntN(revisionCount), 0
+	if l.collection.Format.GetRules().HasDiscoveredKeys {
+		firstRevision = revisionCount
+	}
 	for _, c := range l.members {
 		if c.Index != 0 {
 			continue
@@ -129,6 +137,7 @@ func (l *contractLoad) startUpgrade(w *World) {
 		if w.Random.IntN(4*len(l.members)) == 0 {
 			revision = w.Random.IntN(revisionCount)
 		}
+		revision += firstRevision
 		body := &wire.Transaction{Approval: &wire.Approval{Contract: poolContract, Source: buildPoolSource(revision)}}
 		l.submitRecord(c, &contractRecord{isApproval: true, version: poolVersion{revision: revision}}, body, func(*submission.Receipt) {})
 	}
@@ -172,6 +181,15 @@ func (l *contractLoad) submitCall(memberIndex int, idempotencyKey []byte, call *
 		encoded.Collections = []uint64{0, 0, uint64(call.source.ID)}
 	}
 	body := &wire.Transaction{IdempotencyKey: idempotencyKey, Operations: []*wire.Operation{{Kind: &wire.Operation_Call{Call: encoded}}}}
+	if version.revision >= revisionCount {
+		// Each key extends the second static one. The spare key may be the source, or on a further shard.
+		list := &wire.DiscoveredKeys{PrefixIndexes: []uint32{1, 1}, Written: []bool{true, call.amount%2 == 0}}
+		list.Suffixes = [][]byte{encoded.Keys[1][len(poolPrefix):], []byte(formatPoolKey(len(l.records))[len(poolPrefix):])}
+		encoded.Keys[1], encoded.Written[1] = []byte(poolPrefix), false
+		body.Operations = append(body.Operations, &wire.Operation{})
+		body.Operations[1].ProtoReflect().SetUnknown(wire.Encode(list))
+		c.world.Counters["contract/discovered keys"]++
+	}
 	l.submitRecord(c, &contractRecord{version: version, call: call}, body, func(receipt *submission.Receipt) {
 		if receipt.Result.Reason == wire.Reason_REASON_CONTRACT_UPGRADED {
 			l.submitCall(memberIndex, idempotencyKey, call, true)
@@ -190,7 +208,7 @@ func decodePoolVersion(receipt *submission.Receipt) poolVersion {
 
 func convertPoolVersion(entry *wire.ContractEntry) poolVersion {
 	installed := contract.GetInstalledVersion(entry)
-	for revision := range revisionCount {
+	for revision := range 2 * revisionCount {
 		if digest := sha256.Sum256(buildPoolSource(revision)); slices.Equal(digest[:], installed.GetSourceDigest()) {
 			return poolVersion{installed.Number, revision}
 		}
