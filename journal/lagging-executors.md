@@ -54,3 +54,9 @@ An executor sends nothing new outward, so the firewall's channel gains no input.
 
 An executor must be able to store the log's writes. One with 0.05 of a core under 220,000 writes a second cannot: it needed 39 s for the records of 777 blocks, which the log had added in 8 s.
 A put still waits for over 60 s after its peer's crash. Only pacing the log by the slowest executor would prevent that, which [lets a faulty one throttle the company](bugs/overload/lagging-executor-after-peer-crash.md).
+
+## Review (model-written)
+
+Reading found no way to store a false block: each peer reports once, g+1 equal reports include an honest one, and a header that a restore has abandoned does not parse. Contracts and revocations are reloaded after a copy.
+In the simulator, a faulty peer withheld its shares, shortened its digests to 0 to 256 blocks, and delayed them or its pages by up to 390 ms. Once the slow executor had three times the capacity for its load,
+p99 was at most 105 ms after 2 s in every combination. Such a peer can lengthen a lag that has another cause, and so choose when those releases leave; only the filters' timing limit bounds that signal.

@@ -95,3 +95,7 @@ One executor, whose files left the page cache once a second, took 80,000 inserts
 | 32 million | 5.3 GB | 488 ms | 1.1 GB | 201 to 406 ms |
 
 The memory was not broken down. The table cache, which grows with use up to its limit, is the likely difference.
+
+## Review (model-written)
+
+One program computed 160 snapshots and bases of random stores with v0.4.0 and with the spill file, with values of up to 70 kB, deletes, restarted builders and installed bases. All roots and costs were equal.
