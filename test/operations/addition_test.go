@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/client/attachment"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/monitor"
@@ -43,6 +44,8 @@ func testAddition(t *testing.T) {
 	}
 	applyTransaction(t, maker, "all", "", client.Put("recall", []byte("lot-8")), client.Put("draft", []byte("withdrawn")))
 	written := applyTransaction(t, maker, "all", "", client.Put("recall", []byte("lot-9")), client.Delete("draft"))
+	notice := strings.Repeat("lot-9 ", 50_000)
+	require.Value(attachment.Put(t.Context(), maker, attachment.Options{Collection: "all", Key: "notice"}, strings.NewReader(notice)))
 	stopIncrements := startIncrements(t, maker, supplier)
 
 	selection := "--collection all --exchange " + c.getPath("exchange")
@@ -99,6 +102,14 @@ func testAddition(t *testing.T) {
 	for _, collection := range []string{"hospital", "maker+hospital"} {
 		if read := applyTransaction(t, hospital, collection, "", client.GetFrom("all", "recall")); string(read.Values[0].Data) != "lot-9" {
 			t.Errorf("%s read %q, expected the write of %s", read.ID, read.Values[0].Data, written.ID)
+		}
+	}
+	for _, via := range []string{"", "hospital"} {
+		var content strings.Builder
+		require.NoError(t, require.Value(attachment.Open(t.Context(), hospital, client.Query{Collection: "all", Via: via}, "notice")).WriteContent(t.Context(), &content))
+		price := require.Value(hospital.Evaluate(t.Context(), client.EvaluationQuery{Collection: "all", Via: via}, client.Call("prices", "price", nil))).Value
+		if content.String() != notice || string(price) != "12" {
+			t.Errorf("via %q, the hospital reads a file of %d bytes and the price %s, expected %d bytes and 12", via, content.Len(), price, len(notice))
 		}
 	}
 	applyTransaction(t, supplier, "maker+supplier", "", client.GetFrom("all", "recall"))
