@@ -66,9 +66,6 @@ func checkHistory(l layout, h history) []violation {
 	c.keyUses = collectKeyUses(l, calls)
 	c.records.recordTraffic(calls, h.CrossSections, c.observations)
 	c.records.recordMemberChangesAndRetentions(h)
-	for name, state := range c.records {
-		state.findMaxEarliest = func(at time.Duration) uint64 { return c.findRetainedPosition(name, "", at) }
-	}
 	byRequest := map[*request][]*call{}
 	for _, each := range calls {
 		c.checkOutcome(each)
@@ -242,7 +239,7 @@ func (c *checker) replayLog(state *collectionState, log []execution) {
 		expected := result{Status: client.StatusRefused, Reason: client.ReasonIdempotencyKeyReused}
 		switch {
 		case r.isReadOnly():
-			expected = c.records.executeCall(each.call)
+			expected = c.executeCall(each.call)
 		case each.Reason == client.ReasonIdempotencyKeyReused:
 			c.checkReuseRefusal(each.call)
 		case len(earlier) > 0:
@@ -252,7 +249,7 @@ func (c *checker) replayLog(state *collectionState, log []execution) {
 			continue
 		default:
 			state.outcomes[key] = append(earlier, each.call)
-			expected = c.records.executeCall(each.call)
+			expected = c.executeCall(each.call)
 		}
 		if !each.isEqual(expected) {
 			c.addViolation(promiseReplay, "%s returned %+v, expected %+v from %+v", each, each.result, expected, r.Operations)

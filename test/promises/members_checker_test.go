@@ -72,25 +72,15 @@ func (c *checker) checkQueryOfMember(q *query) {
 	}
 }
 
-// endsAtForgottenDeletion reports whether q is a history that omits only what ends with a deletion which precedes its company's
-// addition, or whose tombstone may have expired. The company has no such key, so the history is complete without history_pruned.
-func (c *checker) endsAtForgottenDeletion(q *query, position uint64) bool {
-	if q.Kind != queryHistory {
+// endsAtDeletionBeforeAddition reports whether q is an added member's history that omits only what ends with a deletion
+// from before the addition. That member has no such key, so its history is complete without history_pruned.
+func (c *checker) endsAtDeletionBeforeAddition(q *query, position uint64) bool {
+	addition := c.records[q.Collection].findMemberChange(q.Credential.Company, false)
+	if q.Kind != queryHistory || addition == nil {
 		return false
 	}
 	versions := c.records.answerQuery(q, position)
-	return len(q.Items) < len(versions) && !versions[len(q.Items)].Writes[0].Exists &&
-		versions[len(q.Items)].Position <= c.findRetainedPosition(q.Collection, q.Credential.Company, q.End)
-}
-
-// expireTombstones applies expireTombstone to the modeled items of a get.
-func (c *checker) expireTombstones(q *query, position uint64, modeled []item) []item {
-	for index := 0; q.Kind == queryGet && index < min(len(modeled), len(q.Items)); index++ {
-		if expected, reported := modeled[index].Writes, q.Items[index].Writes; len(reported) == 1 {
-			expected[0].value = c.records[q.Collection].expireTombstone(expected[0].value, reported[0].value, position, q.End)
-		}
-	}
-	return modeled
+	return len(q.Items) < len(versions) && !versions[len(q.Items)].Writes[0].Exists && versions[len(q.Items)].Position <= addition.PositionAfter
 }
 
 // findRetainedPosition returns a position from which company must have the history of collection at the given time.
@@ -102,9 +92,14 @@ func (c *checker) findRetainedPosition(collection, company string, at time.Durat
 	if state.retention == 0 {
 		return position
 	}
+	return max(position, c.findUnexpiredPosition(collection, at))
+}
+
+// findUnexpiredPosition returns a position that the retention of collection has not passed at the given time.
+func (c *checker) findUnexpiredPosition(collection string, at time.Duration) uint64 {
 	for _, each := range c.logs[collection] {
-		if each.earliestStart > at-state.retention {
-			return max(position, each.Position)
+		if each.earliestStart > at-c.records[collection].retention {
+			return each.Position
 		}
 	}
 	return math.MaxUint64

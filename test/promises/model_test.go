@@ -24,8 +24,8 @@ type collectionState struct {
 	// memberChanges and retention are from history.
 	memberChanges []memberChange
 	retention     time.Duration
-	// findMaxEarliest returns the highest position that the retention can have made the earliest one by the given time, or zero.
-	findMaxEarliest func(at time.Duration) uint64
+	// minEarliestPosition is the highest earliest position that a replayed transaction has shown.
+	minEarliestPosition uint64
 }
 
 type outcomeKey struct {
@@ -57,21 +57,20 @@ func (s store) readAt(collection, key string, position uint64) value {
 }
 
 // executeCall returns the result that the manual specifies at c's ID, and stores the writes.
-func (s store) executeCall(c *call) result {
-	t := &transaction{store: s, state: s[c.Request.Collection], call: c, writes: map[string]value{}}
+func (c *checker) executeCall(executed *call) result {
+	return (&transaction{
+		checker: c, state: c.records[executed.Request.Collection], call: executed, writes: map[string]value{}, earliestRanges: map[string]*earliestRange{},
+	}).executeOperations()
+}
+
+func (t *transaction) executeOperations() result {
+	c := t.call
 	if t.state.isPurgeRefused(c) {
 		return result{Status: client.StatusRefused, Reason: client.ReasonPurgeNotApproved}
 	}
 	applied, returnedBytes := result{Status: client.StatusApplied}, 0
 	for index, o := range c.Request.Operations {
-		values, reason := t.executeOperation(o)
-		if o.Kind == "get" && len(applied.Values) < len(c.Values) {
-			source, position := t.findSource(o.From)
-			values[0] = source.expireTombstone(values[0], c.Values[len(applied.Values)], position, c.End)
-		}
-		if c.Reason == client.ReasonConditionFailed && c.OperationIndex == index && t.mayFailByExpiry(o) {
-			reason = client.ReasonConditionFailed
-		}
+		values, reason := t.executeOperation(o, t.readWithEarliestPosition(o, index, len(applied.Values)))
 		// The manual gives no order to two reasons that refuse one operation.
 		if (reason == "" || c.Reason == client.ReasonKeyProtected) && slices.ContainsFunc(o.listWrittenKeys(), t.state.isProtected) {
 			reason = client.ReasonKeyProtected
@@ -102,45 +101,24 @@ func (s store) executeCall(c *call) result {
 
 // transaction holds the uncommitted writes of one call.
 type transaction struct {
-	store  store
-	state  *collectionState
-	call   *call
-	writes map[string]value
+	checker *checker
+	state   *collectionState
+	call    *call
+	writes  map[string]value
 	// message and events are as in result.
 	message, events string
+	// earliestRanges is by the From of an operation.
+	earliestRanges map[string]*earliestRange
 }
 
 func (t *transaction) readRecord(dependency, key string) value {
 	if dependency != "" {
-		return t.store.readAt(dependency, key, t.call.Dependencies[dependency])
+		return t.checker.records.readAt(dependency, key, t.call.Dependencies[dependency])
 	}
 	if written, found := t.writes[key]; found {
 		return written
 	}
-	return t.store.readAt(t.call.Request.Collection, key, t.call.Position)
-}
-
-// findSource returns the collection that readRecord reads for dependency, and its position.
-func (t *transaction) findSource(dependency string) (*collectionState, uint64) {
-	if dependency != "" {
-		return t.store[dependency], t.call.Dependencies[dependency]
-	}
-	return t.state, t.call.Position
-}
-
-// expireTombstone returns reported if modeled is absent, and reported is too, since what may be the earliest position. Otherwise it returns modeled.
-func (s *collectionState) expireTombstone(modeled, reported value, readPosition uint64, at time.Duration) value {
-	if !modeled.Exists && reported == (value{Position: reported.Position}) && reported.Position > modeled.Position &&
-		reported.Position <= min(readPosition, s.findMaxEarliest(at)) {
-		return reported
-	}
-	return modeled
-}
-
-// mayFailByExpiry reports whether o requires that an absent key is unchanged since a position that may precede the earliest one.
-func (t *transaction) mayFailByExpiry(o operation) bool {
-	source, position := t.findSource(o.From)
-	return o.Kind == "require-unchanged-since" && !t.readRecord(o.From, o.Key).Exists && o.Position < min(position, source.findMaxEarliest(t.call.End))
+	return t.checker.records.readAt(t.call.Request.Collection, key, t.call.Position)
 }
 
 func (t *transaction) writeRecord(key string, written value) {
@@ -148,8 +126,7 @@ func (t *transaction) writeRecord(key string, written value) {
 	t.writes[key] = written
 }
 
-func (t *transaction) executeOperation(o operation) (values []value, reason client.Reason) {
-	current := t.readRecord(o.From, o.Key)
+func (t *transaction) executeOperation(o operation, current value) (values []value, reason client.Reason) {
 	switch o.Kind {
 	case "approve":
 		reason = t.state.approveGeneration(t.call, o.Amount)

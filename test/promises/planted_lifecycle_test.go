@@ -87,13 +87,18 @@ func buildLifecycleExample() *lifecycleExample {
 	retry.Request, retry.Position, retry.End = e.calls["ben"].Request, 0, expired.End
 	retry.result = result{Status: client.StatusUnknown, Reason: client.ReasonHistoryPruned}
 
-	// An absent key counts as deleted at the earliest position.
-	absent := addCall("absent", owner, operation{Kind: "get", Key: "unwritten"})
-	absent.Values, absent.End = []value{{Position: 4}}, expired.End
-	condition := addCall("condition", owner, operation{Kind: "require-unchanged-since", Key: "unwritten", Position: 3})
-	condition.result, condition.End = result{Status: client.StatusRefused, Reason: client.ReasonConditionFailed}, expired.End
-	absentQuery := addQuery("absent", queryGet, 6, item{Writes: []record{{"unwritten", value{Position: 4}}}})
-	absentQuery.Keys, absentQuery.End = []string{"unwritten"}, expired.End
+	// The earliest position is 3.
+	addLateCall := func(name string, operations ...operation) *call {
+		added := addCall(name, owner, operations...)
+		added.Start, added.End = expired.End-1, expired.End
+		return added
+	}
+	getAbsent := operation{Kind: "get", Key: "absent"}
+	addLateCall("absent", getAbsent, operation{Kind: "get", Key: "secret/0"}, getAbsent).Values = []value{{Position: 3}, {Position: 4}, {Position: 3}}
+	addLateCall("condition", operation{Kind: "require-unchanged-since", Key: "absent", Position: 2}).result =
+		result{Status: client.StatusRefused, Reason: client.ReasonConditionFailed}
+	absent := addQuery("absent", queryGet, 5, item{Writes: []record{{"absent", value{Position: 3}}}})
+	absent.Keys, absent.End = []string{"absent"}, expired.End
 	return e
 }
 
@@ -163,11 +168,17 @@ func TestCheckerDetectsPlantedViolationsOfLifecycle(t *testing.T) {
 		{"outcome pruned early", promiseRetention, func(e example) {
 			e.queries["expired"].Kind, e.queries["expired"].Key, e.queries["expired"].Positions = queryOutcome, "never used", nil
 		}},
-		{"tombstone expires early", promiseReplay, func(e example) { e.calls["absent"].Values[0].Position = 6 }},
-		{"tombstone expires early in a query", promiseQueryContent, func(e example) { e.queries["absent"].Items[0].Writes[0].Position = 6 }},
+		{"absent key expires early", promiseReplay, func(e example) { e.calls["absent"].Values = slices.Repeat([]value{{Position: 6}}, 3) }},
+		{"two earliest positions in a transaction", promiseReplay, func(e example) { e.calls["absent"].Values[0].Position = 2 }},
+		{"later deletion is forgotten", promiseReplay, func(e example) { e.calls["absent"].Values[1].Position = 3 }},
+		{"condition holds before the earliest position", promiseReplay, func(e example) { e.calls["condition"].result = result{Status: client.StatusApplied} }},
+		{"condition fails within the retention", promiseReplay, func(e example) { e.calls["condition"].Request.Operations[0].Position = 5 }},
+		{"query expires an absent key early", promiseQueryContent, func(e example) { e.queries["absent"].End = time.Hour - 1 }},
+		{"history ends before a retained deletion", promiseQueryContent, func(e example) {
+			e.queries["expired"].Items, e.queries["expired"].Failure, e.queries["expired"].End = nil, "", time.Hour-1
+		}},
 		{"record expires", promiseReplay, func(e example) { e.calls["absent"].Request.Operations[0].Key = "x" }},
-		{"condition fails after the earliest position", promiseReplay, func(e example) { e.calls["condition"].Request.Operations[0].Position = 6 }},
-		{"condition on a record fails by expiry", promiseReplay, func(e example) { e.calls["condition"].Request.Operations[0].Key = "x" }},
+		{"condition on a record fails by expiry", promiseReplay, func(e example) { e.calls["condition"].Request.Operations[0].Key = "secret/1" }},
 		{"receipt pruned early", promiseRetention, func(e example) { e.calls["retry"].End = time.Hour }},
 	} {
 		e := buildLifecycleExample()

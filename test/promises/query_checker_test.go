@@ -51,14 +51,14 @@ func (c *checker) checkQuery(q *query) {
 	if bound := c.observations.findPosition(seer, q.Start); q.At == nil && q.Kind != queryFeed && position < bound {
 		c.addViolation(promiseQueryFresh, "%s began after a receipt with position %d", q, bound)
 	}
-	modeled := c.expireTombstones(q, position, c.hidePurgedVersions(q, position, c.records.answerQuery(q, position)))
+	modeled := c.hidePurgedVersions(q, position, c.applyExpiry(q, position, c.records.answerQuery(q, position)))
 	actual, expected, promise := formatItems(q.Items), formatItems(modeled), promiseQueryContent
 	switch {
 	case q.Kind == queryFeed:
 		promise = promiseFeed
 	case q.ClientIndex == mirrorIndex:
 		promise = promiseMirror
-	case !isComplete || c.endsAtForgottenDeletion(q, position):
+	case !isComplete || c.endsAtDeletionBeforeAddition(q, position):
 		expected = expected[:min(len(actual), len(expected))]
 	}
 	index := 0
