@@ -133,6 +133,8 @@ A model-written review by another author ran the scenario in six more forms, onc
 | Three members, of which the forwarding one is removed while it is cut off | A restore | Yes | Safe | Safe |
 | Three members with an approved retention, of which the refunding one is omitted | A restore | No | Safe | Safe |
 
+A seventh run closed in format 4 with an approved retention, set the relays' clocks two hours ahead and behind, and then advanced all clocks by 36 days. It was safe, but no deletion by the retention was observed.
+
 The rule held, but the manual's settlement did not: in four forms, the forwarding company's copy showed an open message whose lot the source had refunded, and the steps said to refund it too.
 They now compare the copies first. `collection close` also names the risk of old relays. By reading, two majorities may share only a dishonest member, which the internals now say.
 
