@@ -27,7 +27,9 @@ That is 3 to 5% of all segments. CPU times and latencies were too noisy to show 
 ## Why it was rejected
 
 On 352 virtual machines at 40,000 tx/s, in one run of a build with the patch, the p99 of staleness was 186 ms, against 6 with v0.4.0. The p99 of the executors' queue was 79 to 330 ms.
-We have not traced why, and the build had other changes too. The simulated benchmark has no dependency reads. Three simulated scenarios also fail with the patch, one of them with two leader changes in an overloaded hub.
+We blamed the patch, and **that was wrong**: a later run without it had 226 ms. Its effect on separate machines is not established, and the simulated benchmark has no dependency reads.
+
+It stays rejected because its measured gain is small, and three simulated scenarios fail with it, one of them with two leader changes in an overloaded hub.
 
 ## What an awaited block needs
 

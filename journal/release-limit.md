@@ -8,7 +8,7 @@ counted the collections that resumed together as 1 bit each. At 35dbc484, over 3
 | Sender | Budget, bit/s | v0.4.0 | Now |
 |---|---|---|---|
 | Without noise, one filter, 8 collections, a slow executor of 240 ms | 5 | 26 | 4.4 |
-| The same with an executor down | 5 | 224 | 4.9 |
+| The same with an executor down | 5 | 224 | 4.6 |
 | Queueing model, 16 collections of 10 blocks/s, an executor down, one release in 50 delayed by 400 ms | 10 | 14.9 | 1.8 |
 
 [The guarantees](../docs/internals/guarantees.md#the-timing-channel) have the new limit and its proof, and [the firewall](../docs/internals/firewall.md#timing) the rules.
@@ -71,6 +71,38 @@ will have longer delays: in the model above, the median rose by about a tenth on
 - The periodic ticks every 4 ms are gone. The filter now derives every tick from the blocks, so any late tick can start a pause.
 - v0.4.0 had three further choices that it did not count: whether a covered release was certified when its timer fired, which requested bodies had arrived, and which of several
   late releases lacked a body. The first is now decided from public state, and the others are paid for.
+
+## A metastable failure after an overload
+
+On 352 machines, at e9d4d6c9, one company's executors were overloaded for 15 s, with a certification p99 of 5.5 s. Its filters spent 40 to 55 bit/s, and fell from about 700 bits to 24 to 250.
+The executors then certified in 10 ms at the median, but for the remaining 55 s the delays kept returning to their limit of 4 s, and the cluster dropped half of its load. A run with 7d475d43 did not stay at 4 s after a similar overload.
+
+`TestBothRowsRecoverFromOverloadThatDrainsTheirBuckets` reproduced such a failure with 7d475d43 too. It has two rows in series, 21 busy and sparse collections, and a latency that rises to 3 to 6 s.
+**The main cause was the limit of 4 s.** Above it every release is polled, which takes the last bits, and row 0 is always above it while row 1 is at it. Polls then wait for bits, for up to 40 s, while new misses double the delay.
+
+The table has the seconds from the executors' last slow certification until no delay and no waiting release of row 0 exceeds 1 s. Each of eight cases has seven seeds: 100 or 700 bits at the start,
+stalls of up to 50 or 350 ms, and 32 or 1,000 unanswered blocks per collection. The measurement ends at 60 s.
+
+| Rules, each added to the previous ones | Medians of the cases | Worst seed |
+|---|---|---|
+| 7d475d43 | 15 to 41.5 | Over 60 |
+| The limit is 10 s, and an outage takes over twice the delay | 7 to 10 | 44.5 |
+| Long own delays fall with the shared one; no second review after a miss with under 180 bits; and a rule on doubling, which was dropped | 6.5 to 8 | 12 |
+| A shortage does not lengthen the reviews of long delays | 5 to 6.5 | 8.5 |
+| Reviews read releases before their deadlines | 4 to 5.5 | 7 |
+| Reviews ignore a sparse collection's last release from the overload | 3 to 4 | 6.5 |
+| **Adopted:** the last three apply only from 1.5 s. With lower thresholds, a lasting overload kept the executors busy for 88% of the time, under the required 90% | **3.5 to 5** | **8** |
+| All rules before that restriction, but with the limit of 4 s | 14 to 22.5 | 59 |
+
+- The rule on second reviews does not change the recovery time. With stalls of 350 ms, row 0 had 109 to 238 bits 40 s later, against 64 to 177 without it.
+- Doubling only a lone collection's own delay gained nothing. Doubling only up to 4 s brought the failure back from 100 bits: 13.5 to 20 s.
+- **The overload still drains the bucket**, from 700 bits to about 190. Raising the delay further beyond the late release's age saved only 40 bits, and was not adopted.
+- After the recovery, the median release waits for 84 to 94 ms with stalls of 50 ms, and 410 to 450 ms with stalls of 350 ms, although the usual latency is 10 ms. The worst seed had a p99 of 10 s in the next 40 s.
+  The run with 7d475d43 showed that too: with 250 to 340 bits, delays of 100 to 200 ms for certifications of 5 to 12 ms.
+- A latency that rises to 18 s exceeds the new limit. The recovery then takes 5.5 to 22.5 s, and at worst 34.
+- With 70 bits, an outage of 5 s makes releases wait for up to 18 s, against 22 before. In an outage of 30 s of half of 450 collections, the others wait for up to 10 s, against 6.4 before. With a full bucket nothing changed.
+
+These rules have not run on separate machines.
 
 ## What remains
 

@@ -8,8 +8,12 @@ import (
 // These constants affect only the latency, and never the limit. journal/release-limit.md has their measurements.
 const (
 	minDelay = Resolution
-	// A release that is later than maxDelay indicates an outage, which no delay should cover.
-	maxDelay = 4 * time.Second
+	// maxDelay exceeds the latency of an overload, whose polls would otherwise empty the bucket.
+	maxDelay = 10 * time.Second
+	// A release that takes over minOutageAge, and over twice its delay, indicates an outage, which no delay should cover.
+	minOutageAge = 4 * time.Second
+	// From minOverloadDelay, reviews wait neither for deadlines nor for a shortage of bits to end.
+	minOverloadDelay = 1500 * time.Millisecond
 
 	// Each bit that a late release costs adds stepPerBit to the logarithm of a delay, and stepPerGap
 	// times the gap: the logarithm of the release's age over the delay, up to maxGap.
@@ -33,6 +37,8 @@ const (
 	// The first step is small, because executors may be idle only on account of the delay. Each success multiplies the step.
 	firstReviewStep, reviewStepGrowth = 0.2, 3
 	minReviewInterval                 = 125 * time.Millisecond
+	// Above maxRetryShortage, the bucket cannot pay for the misses of a second review that lowers a short delay too far.
+	maxRetryShortage = 0.5
 )
 
 // delay is the time from the acceptance of a block to its deadline. Late releases raise it, and earned bits and reviews lower it.
@@ -46,6 +52,8 @@ type delay struct {
 	reviewAt, recoveringUntil time.Time
 	// reviewStep is what the next review would subtract from the logarithm of value.
 	reviewStep float64
+	// wasLoweredTooFar is set if a release was late within recoveryDuration after the last successful review.
+	wasLoweredTooFar bool
 	// slowestAge is the longest time to a certification in this period. All three ages are secret.
 	// firstStepAge was slowestAge at the first step of this review.
 	slowestAge, previousSlowestAge, firstStepAge time.Duration
@@ -70,12 +78,19 @@ func (d *delay) noteLateRelease(acceptedAt, polledAt time.Time, bitCount, shorta
 	gap := math.Log(float64(max(age, d.value)) / float64(d.value))
 	step := (stepPerBit + stepPerGap*min(gap, maxGap)) * (1 + shortageStepFactor*shortage)
 	d.value = d.computeScaled(min(step*bitCount, gap+shortage/4))
+	d.cancelReview(polledAt, age)
+}
+
+// cancelReview ends the review period and the recovery, because a release of the given age is late.
+func (d *delay) cancelReview(now time.Time, age time.Duration) {
+	d.wasLoweredTooFar = d.wasLoweredTooFar || now.Before(d.recoveringUntil)
 	d.reviewAt, d.recoveringUntil, d.slowestAge = time.Time{}, time.Time{}, age
 }
 
 // double raises the delay without knowing by how much a release is late.
-func (d *delay) double() {
-	d.value, d.reviewAt, d.recoveringUntil, d.slowestAge = d.computeScaled(math.Ln2), time.Time{}, time.Time{}, d.value
+func (d *delay) double(now time.Time) {
+	d.cancelReview(now, d.value)
+	d.value = d.computeScaled(math.Ln2)
 }
 
 // notePunctualRelease takes the secret time from a block's acceptance to its certification.
@@ -85,7 +100,9 @@ func (d *delay) notePunctualRelease(age time.Duration, now time.Time, period tim
 		if d.isLong() {
 			period = longDelayReviewPeriod
 		}
-		period = time.Duration(float64(period) * (1 + shortageReviewFactor*shortage))
+		if d.value < minOverloadDelay {
+			period = time.Duration(float64(period) * (1 + shortageReviewFactor*shortage))
+		}
 		d.reviewAt, d.reviewStep = now.Add(period), firstReviewStep
 		d.previousSlowestAge, d.slowestAge = d.slowestAge, 0
 	}
@@ -97,6 +114,10 @@ func (d *delay) lowerIfTooLong(now time.Time, isLastRow bool, bits *bucket, canL
 	if now.Before(d.reviewAt) || d.value == minDelay {
 		return
 	}
+	if d.wasLoweredTooFar && !d.isLong() && bits.getShortage() > maxRetryShortage {
+		d.reviewAt = time.Time{}
+		return
+	}
 	isFirstStep, lowered := d.reviewStep == firstReviewStep, d.computeScaled(-d.reviewStep)
 	// Executors that are idle only on account of a long delay get a burst of blocks after each step, and slow down.
 	mayHideQueue := isLastRow && d.isLong()
@@ -106,6 +127,7 @@ func (d *delay) lowerIfTooLong(now time.Time, isLastRow bool, bits *bucket, canL
 	}
 	switch {
 	case bits.reveal(canLower, !hasSlowedDown && lowered >= d.computeSufficientDelay(now, isLastRow)):
+		d.wasLoweredTooFar = false
 		d.value, d.reviewStep, d.recoveringUntil = lowered, reviewStepGrowth*d.reviewStep, now.Add(recoveryDuration)
 		if d.reviewAt, d.previousSlowestAge = now.Add(minReviewInterval), 0; mayHideQueue && isFirstStep {
 			d.reviewAt = now.Add(longDelayReviewPeriod)

@@ -1,6 +1,7 @@
 package deadline
 
 import (
+	"math"
 	"time"
 
 	"pinegate.example/cordon/internal/timing"
@@ -124,13 +125,25 @@ func (t *delayTable) notePunctualRelease(collectionIndex int, age time.Duration,
 		age = 0 // This collection does not rely on the shared delay.
 	}
 	t.shared.notePunctualRelease(age, now, period, bits.getShortage())
-	t.shared.lowerIfTooLong(now, t.isLastRow, bits, &t.canLowerShared)
+	wasLong, previousValue := t.shared.isLong(), t.shared.value
+	if t.shared.lowerIfTooLong(now, t.isLastRow, bits, &t.canLowerShared); wasLong && t.shared.value < previousValue {
+		t.scaleLongOwnDelays(math.Log(float64(t.shared.value) / float64(previousValue)))
+	}
+}
+
+// scaleLongOwnDelays applies the end of an overload to the collections that have too few blocks for their own reviews.
+func (t *delayTable) scaleLongOwnDelays(logFactor float64) {
+	for index := range t.own {
+		if own := &t.own[index]; own.isLong() {
+			own.value = own.computeScaled(logFactor)
+		}
+	}
 }
 
 // noteLateRelease raises the shared delay, the collection's own, or both. An outage raises neither.
 func (t *delayTable) noteLateRelease(late lateRelease, shortage float64) {
 	age, own := late.polledAt.Sub(late.acceptedAt), &t.own[late.collectionIndex]
-	if age > maxDelay {
+	if age > max(minOutageAge, 2*t.getDelay(late.collectionIndex)) {
 		return
 	}
 	isWidespread := late.otherDeadlines.missedCount*metPerMissedDeadline > late.otherDeadlines.metCount

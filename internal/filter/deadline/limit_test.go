@@ -56,6 +56,10 @@ func TestEveryChoiceOfTheInnerSideIsPaidFor(t *testing.T) {
 			[]block{{0, 0}, {1, 1100 * ms}, {0, 1300 * ms}, {1, 1500 * ms}},
 			[]testRelease{{latency: 0}, {latency: 20 * ms}, {latency: 45 * ms}, {latency: 40 * ms}, {latency: 60 * ms}}, 100 * ms, 1610 * ms, 400,
 		},
+		"reviews before the first deadline": {
+			[]block{{0, 0}, {1, 200 * ms}, {0, 600 * ms}},
+			[]testRelease{{latency: 0}, {latency: 300 * ms}, {latency: 500 * ms}, {latency: 900 * ms}, {latency: never}}, 8000 * ms, 1500 * ms, 400,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			requireKraftInequality(t, len(scenario.blocks), len(scenario.options), func(secrets []int) (string, float64) {
