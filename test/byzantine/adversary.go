@@ -46,6 +46,16 @@ func (a *Adversary) SetVariant(name string, nodes ...local.Node) {
 	}
 }
 
+// ForceLanes makes orderers send every batch that can travel in a lane through it, from their next start.
+func (a *Adversary) ForceLanes(orderers ...local.Node) {
+	a.t.Helper()
+	for _, orderer := range orderers {
+		if err := control.ForceLanes(orderer.GetConfigPath()); err != nil {
+			a.t.Fatal(err)
+		}
+	}
+}
+
 // HasActed reports whether one of nodes has deviated from the protocol as the named variant.
 func (a *Adversary) HasActed(name string, nodes ...local.Node) bool {
 	return slices.ContainsFunc(nodes, func(node local.Node) bool { return control.HasActed(a.deployment.ReadLog(node), name) })

@@ -89,10 +89,12 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 }
 
 func newInjector(t *testing.T, d *harness.Deployment) *injector {
-	return &injector{
+	in := &injector{
 		Deployment: d, t: t, random: rand.New(rand.NewPCG(*seed, 0)),
 		adversary: byzantine.NewAdversary(t, d, d.SelectNodes(isOrderer)...), actedVariants: map[string]bool{}, undrawn: map[string][]string{},
 	}
+	in.adversary.ForceLanes(d.SelectNodes(isLaneOrigin)...)
+	return in
 }
 
 // checkRecord reports the violations of the finished load, and the given ones. checkCoverage takes furtherOutcomes.
@@ -107,6 +109,7 @@ func (in *injector) checkRecord(violations []violation, furtherOutcomes ...strin
 		*seed, len(in.load.Calls), len(in.load.Queries), len(violations), in.load.countInvalidReceipts())
 	t.Logf("%d variants acted: %v", len(in.actedVariants), slices.Sorted(maps.Keys(in.actedVariants)))
 	checkCoverage(t, in.load.history, furtherOutcomes)
+	in.checkLaneCoverage()
 	d.CheckLogs(in.reportableNodes...)
 }
 

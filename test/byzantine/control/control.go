@@ -8,6 +8,7 @@ import (
 
 const (
 	fileSuffix     = ".variant"
+	lanesSuffix    = ".lanes"
 	selectedPrefix = "faultynode: selected "
 	actedPrefix    = "faultynode: acted as "
 )
@@ -25,6 +26,15 @@ func WriteVariantName(configPath, name string) error {
 func ReadVariantName(configPath string) string {
 	name, _ := os.ReadFile(configPath + fileSuffix) // The file is absent until the first write.
 	return string(name)
+}
+
+// ForceLanes makes the orderer whose configuration is at configPath use lanes under any load, from its next start.
+func ForceLanes(configPath string) error { return os.WriteFile(configPath+lanesSuffix, nil, 0o600) }
+
+// AreLanesForced reports whether ForceLanes has run for configPath.
+func AreLanesForced(configPath string) bool {
+	_, err := os.Stat(configPath + lanesSuffix)
+	return err == nil
 }
 
 // LogSelected records that the node has switched to the named variant.

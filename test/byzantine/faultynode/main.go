@@ -18,6 +18,7 @@ import (
 	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/orderer"
 	"pinegate.example/cordon/internal/sim/byzantine"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/wire"
@@ -48,7 +49,9 @@ func runNode(arguments []string) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	s := &selector{configPath: arguments[2], role: ledger.NodeID(nodeConfig.Node).Role()}
-	newMachine := byzantine.NewFactory(byzantine.Options{SelectVariant: s.selectVariant, RotationPeriod: pollPeriod, OnAct: s.logFirstAct})
+	newMachine := byzantine.NewFactory(byzantine.Options{
+		SelectVariant: s.selectVariant, RotationPeriod: pollPeriod, OnAct: s.logFirstAct, NewHonest: s.newHonestMachine,
+	})
 	return daemon.Run(ctx, daemon.Options{
 		ConfigPath: s.configPath,
 		NewMachine: func(env node.Env, nodeConfig *wire.NodeConfig, directory *ledger.Directory, store kv.Store) (node.Machine, error) {
@@ -80,6 +83,14 @@ type selector struct {
 	role       ledger.Role
 	selected   byzantine.Variant
 	hasActed   bool
+}
+
+func (s *selector) newHonestMachine(env node.Env, nodeConfig *wire.NodeConfig, directory *ledger.Directory, store kv.Store) (node.Machine, error) {
+	machine, err := daemon.NewMachine(env, nodeConfig, directory, store)
+	if o, isOrderer := machine.(*orderer.Orderer); isOrderer && err == nil && control.AreLanesForced(s.configPath) {
+		o.SetBusyBytesPerSecond(1)
+	}
+	return machine, err
 }
 
 func (s *selector) selectVariant() byzantine.Variant {
