@@ -90,3 +90,31 @@ The other commits of that range were read once, without a finding. Refusing the 
 | [A base of v0.3.0 after a step back](bugs/coupled-progress/slow-clock-releases-needed-versions.md) | **Holds** for the store alone |
 
 A write-back after a power loss, and an upgrade in flight at two closures, each have a known fix that is not built. Their files claim no impossibility.
+
+## Lanes, the timing limit and the credit window
+
+This model-written review covers the three mechanisms as they first landed. Its model wrote none of them, but wrote the fixes of the first two findings, which nobody else has reviewed.
+
+| Argument | Verdict | Checked | Not checked |
+|---|---|---|---|
+| [Lanes](../docs/internals/lanes.md#safety-argument) | **Holds.** The restore plan did not account for its stated price, and one quota was too large | Exemptions in both clusters; each way to void a report; stored heights of empty, old and damaged disks; backfills; seat changes; summaries against bodies; that format 4 sends no lane message | Cross-shard lanes were read once. No run had more than four members or two shards, or a load that makes a collection busy by itself |
+| [The timing limit](../docs/internals/guarantees.md#proof) | **Holds.** One collection could hold the others, which the limit does not cover | Every read of a certification, a body or an age; inner acknowledgements, probes and link events; the predicted releases against the executors' rule, across restarts, preemptions and skipped checkpoints | The transport and the event loop, which the limit omits |
+| [The credit window](../docs/internals/flow-control.md#admission) | **No leak found,** by reading only | Each transition of a ticket, with retries, stalled reads and submissions that do not decrypt; a missed release; the SDK's shares; that no input comes from another collection | Clients of v0.4.0 under an overload, whose timeouts may repeat a held submission |
+
+| Finding | Evidence | Now |
+|---|---|---|
+| A company that closed a collection alone after a restore restarted at its seat's last block. A shard with an earlier backup then waited for ever for batches that the seat had only as digests. The report had the needed heights, and a test asserted them, but the plan never read them | Real processes | Fixed: `TestSoleClosureAfterRestoreEndsAtLastCompleteBlock`. The copy ends at the last block that every shard has, so it can lack large writes that format 4 would have kept |
+| A faulty relay had a quota for each origin that it named | 264 MiB at a peer with four members, and 4 GiB by calculation with 45 | Fixed: `TestRelayCannotMultiplyItsQuotaByTheOrigins` |
+| A collection whose latency grew by 10 ms a second raised the shared delay with it | Other collections waited for 1 s instead of 10 ms, in the policy alone | Fixed |
+| Four of 21 collections with one block of 300 ms every 5 to 15 s drained the bucket | The others waited for up to 518 ms instead of 28 | Fixed. Several collections that are late together still raise the [shared delay](../docs/internals/firewall.md#the-budget) |
+
+The load of `test/promises` is too light to make a collection busy, so three of its four orderers are now made to use lanes. With a build that always uses them, the tests of the rolling upgrade from v0.4.0,
+a purge, a retention, a site restore, backups, a closure, an addition and a removal passed once each on real processes with two shards.
+
+These replaced tests are less strict than before, because the behavior has changed.
+
+| Test | Before | Now |
+|---|---|---|
+| One client's endless calls | The executors lag by at most two calls at the 90th percentile | By the target latency of 800 ms |
+| Unanswered reservations of one client | Another client's large read is admitted at once | It is held until a release, and then goes first |
+| The SDK against orderers that state no share | Within 111% of the least time | Within 120% |
