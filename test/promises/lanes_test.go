@@ -6,7 +6,7 @@ import (
 )
 
 // minLaneMessageCount is what the orderers must have received since their last starts, which the rounds of faults make recent.
-const minLaneMessageCount = 100
+const minLaneMessageCount = 1000
 
 // isLaneOrigin selects the orderers that use lanes although the load is too light for them. Blocks then mix both routes.
 func isLaneOrigin(node local.Node) bool { return isOrderer(node) && node.ID.Index() != 0 }
