@@ -108,7 +108,8 @@ This model-written review covers the three mechanisms as they first landed. Its 
 | A collection whose latency grew by 10 ms a second raised the shared delay with it | Other collections waited for 1 s instead of 10 ms, in the policy alone | Fixed |
 | Four of 21 collections with one block of 300 ms every 5 to 15 s drained the bucket | The others waited for up to 518 ms instead of 28 | Fixed. Several collections that are late together still raise the [shared delay](../docs/internals/firewall.md#the-budget) |
 
-The load of `test/promises` is too light to make a collection busy, so three of its four orderers are now made to use lanes. With a build that always uses them, the tests of the rolling upgrade from v0.4.0,
+The load of `test/promises` is too light to make a collection busy, so three of each cluster's four orderers are now made to use lanes.
+The orderers counted 248 lane messages in one run without that, and 34,000 to 68,000 in four longer runs with it. With a build that always uses them, the tests of the rolling upgrade from v0.4.0,
 a purge, a retention, a site restore, backups, a closure, an addition and a removal passed once each on real processes with two shards.
 
 These replaced tests are less strict than before, because the behavior has changed.
