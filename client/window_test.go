@@ -54,8 +54,11 @@ func TestWindowFollowsTheExecutors(t *testing.T) {
 }
 
 func checkWindowFollowsExecutors(t *testing.T, shares [4]uint64, maxPercent time.Duration, allowsRejections bool) {
-	const transactionCount, executionTime = 30_000, 250 * time.Microsecond
-	const pipelineDelay, maxBacklogAge = 100 * time.Millisecond, 500 * time.Millisecond
+	const executionTime, pipelineDelay = 250 * time.Microsecond, 100 * time.Millisecond
+	transactionCount, maxBacklogAge := 30_000, 500*time.Millisecond
+	if allowsRejections {
+		transactionCount, maxBacklogAge = 60_000, 300*time.Millisecond
+	}
 	runSimulated(t, func(t *testing.T, c *simulatedCluster) {
 		type admission struct{ admittedAt, answeredAt time.Time }
 		var backlog []admission
@@ -91,7 +94,7 @@ func checkWindowFollowsExecutors(t *testing.T, shares [4]uint64, maxPercent time
 		for _, results := range pending {
 			requireStatus(t, results, StatusApplied)
 		}
-		elapsed, minElapsed := time.Since(startedAt), transactionCount*executionTime
+		elapsed, minElapsed := time.Since(startedAt), time.Duration(transactionCount)*executionTime
 		if t.Log(elapsed); elapsed > minElapsed*maxPercent/100 || rejectionCount > 0 != allowsRejections {
 			t.Errorf("%d transactions took %s and %d rejections, where %s suffice", transactionCount, elapsed, rejectionCount, minElapsed)
 		}

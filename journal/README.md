@@ -171,6 +171,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 
 ## Tests
 
+- [Existing tests that changed with format 5](test-changes-format-5.md)
 - [Deterministic simulation](simulation.md)
 - [Byzantine testing](byzantine-testing.md)
 - [The promise check](promise-check.md)

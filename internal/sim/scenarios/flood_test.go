@@ -18,7 +18,6 @@ import (
 func (s *scenario) runFlood(company ledger.CompanyID, flooded *ledger.Collection, collections ...*ledger.Collection) [][]*sim.Transaction {
 	const floodCount, stepCount, interval = 100, 150, 10 * time.Millisecond
 	// A block takes an executor about 25 ms, whatever its size.
-	defer func(usual time.Duration) { s.Network.MaxJobDelay = usual }(s.Network.MaxJobDelay)
 	s.Network.MaxJobDelay = 50 * time.Millisecond
 	client, send, err := s.NewFaultyClient(company, floodCount)
 	s.requireNoError(err)

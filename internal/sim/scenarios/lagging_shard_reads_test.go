@@ -208,9 +208,19 @@ func TestReadOfLaggingShardOutlivesBlocksOfBusyCollection(t *testing.T) {
 	require.NoError(t, l.checkLatencies(l.lagging.Shard, false))
 }
 
-// The executor of one shard gets the dependency's blocks 7 s after its orderers, and those of the reading collection at once.
 func TestReadWaitsForLagOfExecutorsAndDelaysNoWrite(t *testing.T) {
 	t.Parallel()
+	require.NoError(t, checkReadsOfLaggingExecutor(t, false))
+}
+
+// A filter sends no block while its probe is unanswered. Version 0.4.0 met the limits under this fault. See journal/test-changes-format-5.md.
+func TestKnownBugDelayedProbesLengthenReadsOfLaggingExecutor(t *testing.T) {
+	t.Parallel()
+	require.ExpectFailure(t, checkReadsOfLaggingExecutor(t, true), "the reads took")
+}
+
+// checkReadsOfLaggingExecutor gives the executor of one shard the dependency's blocks 7 s after its orderers, and those of the reading collection at once.
+func checkReadsOfLaggingExecutor(t *testing.T, delaysProbes bool) error {
 	const lag = 7 * time.Second
 	s := newScenario(t, 0, newSpeedTopology(2, "a+b", "a"))
 	shared, private := s.FindCollection("a+b"), s.FindCollection("a")
@@ -221,8 +231,7 @@ func TestReadWaitsForLagOfExecutorsAndDelaysNoWrite(t *testing.T) {
 		if to.GetID() != l.lagging.Executor(0) || message.Collection != uint64(shared.ID) || from.GetID().Role() != ledger.RoleFilter {
 			return true
 		}
-		// A filter sends no block while its probe is unanswered, so delayed probes would add up to 2 s to the lag.
-		if message.GetProbe() != nil {
+		if message.GetProbe() != nil && !delaysProbes {
 			return true
 		}
 		encoded := string(wire.Encode(message))
@@ -240,7 +249,7 @@ func TestReadWaitsForLagOfExecutorsAndDelaysNoWrite(t *testing.T) {
 	}
 	l.repeatUntilStopped(lagWriteInterval, func() { s.submitAdd(1, shared, l.lagging.Shard) })
 	s.runFor(3 * lag)
-	require.NoError(t, l.checkLatencies(l.lagging.Shard, false))
+	return l.checkLatencies(l.lagging.Shard, false)
 }
 
 // The shard has read at every block of the dependency, and then gets no further one.

@@ -1,0 +1,69 @@
+# Existing tests that changed with format 5
+
+This review is model-written, by a model that wrote none of the changes. It compares tests with v0.4.0 (35dbc484), or with their first version if they are newer.
+Where a fault or workload had changed, the old one was run against the new program. The other verdicts come from reading the diffs.
+
+## Regressions that a changed test hid
+
+**`TestReadWaitsForLagOfExecutorsAndDelaysNoWrite`** stopped delaying the filters' probes, on the ground that they made the lag longer than the limits assume. But v0.4.0 meets the limits under both faults.
+Cells are the median read in s, from one deterministic run. The limit is 8.5.
+
+| Delayed by 7 s | v0.4.0 | Format 5 |
+|---|---|---|
+| Blocks | 7.94 | 8.19 |
+| Blocks and probes | 7.94 | **8.65** |
+
+The old fault is back with the old limits, as `TestKnownBugDelayedProbesLengthenReadsOfLaggingExecutor`. The program is not fixed. The latency rose when the credit window was added; the cause is unconfirmed.
+
+**`TestWindowResumesAfterOverload`** became `TestWindowFollowsTheExecutors`. Its case for orderers of v0.4.0 had half the transactions, a backlog age of 500 ms instead of 300, and a limit of 120% of the least time instead of 111%.
+Under the old workload, the old SDK takes 107 to 108% (3 runs), and the new one 112 to 115% (7 runs). That workload is restored. **The limit is still 120%:** a new SDK is about 5% slower against overloaded old orderers.
+With stated shares, the old workload takes 102%, but causes 10 to 13 rejections. The test's "no rejection" therefore holds at 500 ms and not at 300.
+
+## Restored
+
+`runFlood` ended its job delay with the flood, because one seed had failed to become quiescent. All 12 runs of its three tests pass with the lasting delay, which is back.
+
+## As strict, or stricter
+
+| Test | Change |
+|---|---|
+| `TestLaggingExecutorAnswersSoonAfterPeerCrash` | A known bug became an assertion, with the same load and limit |
+| `TestPrefetchedPagesGiveTheSameAnswers` | Same assertions, with pages ordered at random |
+| `TestPrefetchedPageAnswersOnlyAQueryWithItsStart` and four more | They check the pages' contents. They use feeds, so only the test above covers scans |
+| `TestSnapshotResumesAfterPowerLossAtEveryStep`, the mempool's upload and seat tests, `outdated_log_test.go`, `SetCPU`, `MarkQuery` | Names, signatures, headers or destinations |
+| Backlog and uplink scenarios, largest messages, golden logs, Byzantine executors | More cases. `IntervalRequest` left the protocol |
+| Mutations of the mempool and the prefetcher | The same checks in moved code |
+| The OpenAPI validator | Status 431 must still have its specified media type |
+
+## Different or looser, with a reason
+
+| Test | Change | Reason, and what remains |
+|---|---|---|
+| `TestSpeedTableMarksOnlyLastingOutliers` | Two stalling peers are now slow | The rule changed. The old result holds if the measuring node stalls too |
+| `TestServingPeersStaysWithinBudget` | 256 MiB/s instead of 64 | The budget changed. Both tolerances are the same |
+| `TestGenesisComesFromEveryPeerThatAnswers` | A silent peer loses at least 2 parts instead of 8 | It loses 3 in the shorter transfer. The count only shows that the fault occurred. Answering peers still need 8 |
+| The simulator's query model | An absent key may have a later position, and a history may end at a tombstone | Format 5 expires tombstones. Both need that format and a position outside the retention. The model accepts any such position, and so misses an inconsistent one |
+| The promise checker | The same rule | It requires one earliest position per transaction, which never decreases. Nine planted violations cover it. Existing records are checked as before |
+| `testDamagedFileIsDetected` | A change of the same size may be written in part before `ErrDamaged` | The check by position refused loaded exports. The error, the incomplete output and the unchanged output file are still required |
+| The simulator's check of wire versions | It allows lane messages to a receiver that runs the current program | An old program still may not get one |
+| `TestRouteHasHysteresis` | Cross-shard bytes count | The rule changed. Both thresholds are still crossed |
+| `runFlood`, `TestBacklogOfFullBlocksCausesNoLeaderChange` | Overload is shown by unordered transactions or latency | Orderers now hold what they rejected. Only the preconditions changed |
+| `TestRequestedIntervalShowsOnlyOverloadThatLatencyShows` | It tries periods of 35 to 41 ms instead of 40 | The search is for a moderate step. The assertion on latency does not select the load |
+| Scan bounds in `test/queries` and `test/promises` | They have the prefix | Other bounds are now invalid |
+| Tests of wire versions 2 and 3, and of rollbacks to them | Removed, or moved to version 4 | The code is gone. No process test now sees a released client refused as too old |
+
+## Lost guarantees
+
+These follow replaced mechanisms, and the new tests promise less.
+
+- Endless calls may make execution lag by 800 ms at the 90th percentile, instead of 200. They must use three quarters of the capacity instead of half.
+- `TestSlowScansBarelyDelaySmallWrites` is gone. Only other collections are protected from a slow scan.
+- The filter's tests of single copies use large batches only.
+
+## Skips and seeds
+
+No existing test gained a skip. The new test of the Debian package skips without systemd. No fixed seed was changed, but new variants, lanes and format 4 change what each random seed draws.
+
+## Not reviewed
+
+The rewritten tests of the release scheduler and the timing channel, of admission and flow control (other than those above), of transfers between closed collections, and of encrypted updates. The narrower mutation of contract queries was not run.
