@@ -66,3 +66,11 @@ The shares cover the whole phase. *Computing* is the node's user time, and *send
 
 In A, the slowest 1% of 25,413 certifications took 34 ms, against 8 at the median. Another shard's delivery was 11 ms of that, the message with the share 6, dependencies 6, session keys 4, and execution 3.
 Only 2 ms were in earlier blocks. Deliveries reached a company's shards within 5 ms at the median, and 31 at the p99.
+
+## Changes since the trial
+
+None of these has run on separate machines. The window's spare room now follows the recent rate of answers, a starved voter that every quorum needs no longer joins complaints,
+and [the delay recovers](release-limit.md) after an overload that empties the bucket.
+
+Before the last change, `TestConsortiumToleratesEveryVariant` once timed out on a machine with ten runnable processes per core. Its filters withheld checkpoints, and its small checkpoint window then stopped the blocks.
+A long delay would explain that, but the run recorded none. Three runs with the change passed, with delays of up to 164 ms.
