@@ -16,13 +16,14 @@ import (
 
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/retry"
 	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/wire"
 )
 
 // scanInterval is the resolution of timeouts, backoffs and asynchronous cancellation.
-const scanInterval = 25 * time.Millisecond
+const scanInterval = retry.ScanInterval
 
 // healthyScanInterval replaces scanInterval for the requests that a route has sent, while none can need a retry.
 const healthyScanInterval = 4 * scanInterval

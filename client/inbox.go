@@ -71,7 +71,7 @@ func (t *route) queueNewCalls() bool {
 		}
 		added.reservedBytes = t.sizer.chooseReservation(added.shape)
 		added.key.extraSteps = t.sizer.steps.TakeExtraSteps(added.transaction)
-		t.queue.addCall(added.key, added.call, t.retries.latency.GetSmoothed(), added.submittedAt)
+		t.queue.addCall(added.key, added.call, t.retries.GetLatency(), added.submittedAt)
 	}
 	clear(calls)
 	t.scheduleFlush(time.Now())

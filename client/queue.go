@@ -164,7 +164,7 @@ func (t *route) scheduleFlush(now time.Time) {
 }
 
 func (t *route) computeFlushInterval() time.Duration {
-	interval := (t.retries.latency.GetSmoothed() - unloadedLatency) / flushIntervalDivisor
+	interval := (t.retries.GetLatency() - unloadedLatency) / flushIntervalDivisor
 	if interval >= minFlushInterval {
 		return min(interval, maxFlushInterval)
 	}

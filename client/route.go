@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/retry"
 	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -47,7 +48,7 @@ type route struct {
 	queue              sendQueue
 	window, readWindow creditWindow
 	selector           ordererSelector
-	retries            retryPolicy
+	retries            retry.Policy
 	sizer              resultSizer
 
 	lastScan windowScan
@@ -194,7 +195,7 @@ func (t *route) removeAnswered(r *request, from *link, replies []submission.Rece
 		sentAt = r.sentAt
 	}
 	t.selector.recordAnswer(from, sentAt, r.timeoutCount > 0 && r.link != from)
-	t.retries.recordAnswer(sentAt, now)
+	t.retries.RecordAnswer(sentAt, now)
 	window := t.getWindow(r)
 	if r.windowShare > 0 {
 		window.bytes.recordAnswer(r.entry, now)
@@ -322,17 +323,17 @@ func (t *route) scanRequests() {
 // needsWindowScan reports whether a scan is due, or could find a request to resend or newly overdue. A scan
 // visits every pending request, so one per scanInterval would cost a backlog more than its signatures.
 func (t *route) needsWindowScan(now time.Time) bool {
-	last, timeout := &t.lastScan, t.retries.getTimeout()
+	last, timeout := &t.lastScan, t.retries.GetTimeout()
 	maxAge := now.Sub(last.oldestSentAt)
 	switch {
 	case now.Sub(last.scannedAt) >= healthyScanInterval || last.hasUnsent:
 		return true
 	case slices.ContainsFunc(t.selector.links, t.selector.hasStopped):
-		return last.hasOverdue || now.Sub(t.retries.answeredAt) > 2*scanInterval
+		return last.hasOverdue || now.Sub(t.retries.GetAnsweredAt()) > 2*scanInterval
 	case last.hasOverdue:
 		return maxAge >= timeout
 	default:
-		return maxAge > timeout/2 && now.Sub(t.retries.answeredAt) > 2*scanInterval
+		return maxAge > timeout/2 && now.Sub(t.retries.GetAnsweredAt()) > 2*scanInterval
 	}
 }
 
@@ -341,7 +342,7 @@ func (t *route) scanWindow(now time.Time) {
 	scan := windowScan{scannedAt: now, oldestSentAt: now}
 	for _, r := range t.requests {
 		if r.windowShare > 0 {
-			scan.hasOverdue = scan.hasOverdue || now.Sub(r.firstSentAt) > t.retries.getTimeout()/2
+			scan.hasOverdue = scan.hasOverdue || now.Sub(r.firstSentAt) > t.retries.GetTimeout()/2
 			scan.hasUnsent = scan.hasUnsent || r.link == nil
 		}
 		if r.firstSentAt.Before(scan.oldestSentAt) {
@@ -359,7 +360,7 @@ func (t *route) scanWindow(now time.Time) {
 		case r.timeoutCount == 0 && t.selector.hasStopped(r.link):
 			r.timeoutCount++
 			t.failOver(r, now)
-		case t.retries.claimTimeout(r, now):
+		case t.retries.ClaimTimeout(r.sentAt, len(r.sealed.Encoded), r.timeoutCount, now):
 			r.timeoutCount++
 			t.selector.recordTimeout(r.link, r.sentAt, now)
 			r.failedBy = r.link.bit
@@ -367,23 +368,23 @@ func (t *route) scanWindow(now time.Time) {
 		}
 	}
 	t.lastScan = scan
-	t.retries.finishScan()
+	t.retries.FinishScan()
 }
 
 // mayStillBeAnswered reports whether r, whose calls have all ended, is probably still in the queue of a working link.
 // A connection cannot take back a submission, so r then stays in the window. Its answer also measures the queueing
 // delay, which the requests that meet their deadlines underestimate.
 func (t *route) mayStillBeAnswered(r *request, now time.Time) bool {
-	return r.link != nil && (r.isInTransit(now) || t.retries.isDraining(now) && now.Sub(r.sentAt) < r.computeMaxTransferTime())
+	return r.link != nil && (r.isInTransit(now) || t.retries.IsDraining(now) && now.Sub(r.sentAt) < r.computeMaxTransferTime())
 }
 
 // removeAbandoned removes a request whose callers' deadlines preceded its timeout. Their next requests must avoid a silent orderer.
 func (t *route) removeAbandoned(r *request, now time.Time) {
 	switch {
 	case r.link == nil:
-	case len(r.sealed.Encoded) > maxSmallSubmissionBytes && now.Sub(r.sentAt) > t.retries.getTimeout():
+	case len(r.sealed.Encoded) > maxSmallSubmissionBytes && now.Sub(r.sentAt) > t.retries.GetTimeout():
 		t.selector.recordTimeout(r.link, r.sentAt, now)
-	case !t.retries.answeredAt.After(r.sentAt):
+	case !t.retries.GetAnsweredAt().After(r.sentAt):
 		t.selector.recordAbandonment(r.link, r.sentAt, now)
 	}
 	t.removeRequest(r)

@@ -109,7 +109,7 @@ func (t *route) claimUnstagedBytes(byteCount int, timeout time.Duration) bool {
 	if now.Sub(t.unstagedSince) >= maxStagingSilence {
 		t.unstagedSince, t.unstagedBytes = now, 0
 	}
-	if now.Sub(t.retries.answeredAt) < timeout || t.unstagedBytes >= maxUnstagedBytes {
+	if now.Sub(t.retries.GetAnsweredAt()) < timeout || t.unstagedBytes >= maxUnstagedBytes {
 		return false
 	}
 	t.unstagedBytes += byteCount

@@ -47,6 +47,10 @@ type request struct {
 	ordererIndex int
 	timer        node.Timer
 	timeout      time.Duration
+	// route replaces timer and timeout under World.UsesSDKRetries.
+	route        *route
+	sentAt       time.Time
+	timeoutCount int
 }
 
 func (r *request) isComplete() bool {
@@ -80,6 +84,7 @@ type Client struct {
 	clockEras map[ledger.CollectionID]uint32
 	// formats has an entry once a reply has shown that the collection has left its descriptor's format.
 	formats map[ledger.CollectionID]ledger.Format
+	routes  []*route
 	// reusedKey, if set, is the idempotency key of the next transaction.
 	reusedKey []byte
 }
@@ -94,7 +99,7 @@ func newClient(w *World, id workload.Client, identity *submission.Identity) *Cli
 }
 
 func (c *Client) start() {
-	c.script.OnMessage = c.handleMessage
+	c.script.OnMessage, c.script.OnLinkDown = c.handleMessage, c.handleLinkDown
 	c.Host = c.world.Network.AddClient(c.Company, c.script.Build)
 }
 
@@ -157,6 +162,9 @@ func (c *Client) newRequest(collection *ledger.Collection, shard int, isCrossSha
 		r.ordererIndex, r.timeout = (r.ordererIndex+1)%w.Parameters.OrdererCount(), min(2*r.timeout, maxRetryTimeout)
 		c.sendRequest(r)
 	})
+	if w.UsesSDKRetries {
+		c.getOrAddRoute(r).addRequest(r)
+	}
 	w.trackRequest(r)
 	return r
 }
@@ -180,7 +188,9 @@ func (c *Client) sendRequest(r *request) {
 	}
 	message := &wire.Message{Collection: uint64(r.collection.ID), Body: &wire.Message_Submission{Submission: r.sealed.Encoded}}
 	c.script.Env.Send(message, r.draft.Cluster.Orderer(r.ordererIndex))
-	r.timer.Reset(r.timeout)
+	if r.sentAt = c.world.Network.Now(); r.route == nil {
+		r.timer.Reset(r.timeout)
+	}
 }
 
 func (c *Client) sealRequest(r *request) (err error) {
@@ -250,6 +260,9 @@ func (c *Client) handleAnswer(from ledger.NodeID, answer *wire.Receipts) {
 		}
 	}
 	isLatest, needsNewSubmission := a.sealed == a.request.sealed, false
+	if a.route != nil && !a.isComplete() {
+		a.route.recordAnswer(a.request, from)
+	}
 	for index := range receipts {
 		c.handleReceipt(a.request, a.transactions[index], w.resolvePrunedRetry(a.collection, a.transactions[index], &receipts[index]))
 		if requiredBytes := int(receipts[index].Result.RequiredBytes); requiredBytes > a.draft.ResultBytes[index] {

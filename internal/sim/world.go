@@ -54,6 +54,9 @@ type World struct {
 	SendObservers []func(from, to ledger.NodeID, message *wire.Message)
 	// AvoidedOrderers get no first copy of a submission, as if the clients had found them slow.
 	AvoidedOrderers []ledger.NodeID
+	// UsesSDKRetries makes later requests choose their orderer and time out as in the SDK. The default is a random
+	// orderer and a short random timeout, which finds more races, but multiplies the load of a slow cluster.
+	UsesSDKRetries bool
 	// MaxDocumentBytes, a power of two, bounds the values that DrawArrival writes.
 	MaxDocumentBytes int
 	// BusyBytesPerSecond is the argument of Orderer.SetBusyBytesPerSecond at each start of an orderer.

@@ -27,6 +27,7 @@ func TestStarvedVoterEndsNoTermAndLeadsNone(t *testing.T) {
 			t.Parallel()
 			runScenario(t, newSpeedTopology(2, "a"), func(s *scenario) {
 				collection := s.FindCollection("a")
+				s.UsesSDKRetries = true
 				s.startOnVirtualMachines()
 				leader := s.GetNode(s.getLeader(collection, 1))
 				s.AvoidedOrderers = append(s.AvoidedOrderers, leader.ID)
