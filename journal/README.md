@@ -28,6 +28,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [Where the main job's time goes](where-time-goes.md)
 - [What the slowest certifications wait for](certification-tail.md)
 - [The credit window, lanes and the hard timing limit on 352 machines](flow-lanes-trial.md)
+- [The full topology in virtual time](full-size-model.md)
 - [Block pacing](pacing.md)
 - [One block budget per cluster](block-budget.md)
 - [Admission by the age of unanswered work](admission.md)

@@ -42,9 +42,12 @@ type deployment struct {
 // deployments maps a topology and a suite to a func() (*deployment, error).
 var deployments sync.Map
 
-func getDeployment(topology Topology, usesRealCrypto bool) (*deployment, error) {
-	build, _ := deployments.LoadOrStore(fmt.Sprint(topology, usesRealCrypto), sync.OnceValues(func() (*deployment, error) {
-		if usesRealCrypto {
+func getDeployment(topology Topology, options Options) (*deployment, error) {
+	if options.Suite != nil {
+		return buildDeployment(topology, options.Suite)
+	}
+	build, _ := deployments.LoadOrStore(fmt.Sprint(topology, options.UsesRealCrypto), sync.OnceValues(func() (*deployment, error) {
+		if options.UsesRealCrypto {
 			return buildDeployment(topology, crypto.NewSuite())
 		}
 		return buildDeployment(topology, fastcrypto.NewSuite())

@@ -9,14 +9,14 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/bench/workload"
+	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
 
-// maxEventCount ends a run whose machines exchange messages without bound.
-const maxEventCount = 20_000_000
+const defaultMaxEventCount = 20_000_000
 
 // ErrTimeout is wrapped by the error of a wait whose virtual time ran out.
 var ErrTimeout = errors.New("timeout")
@@ -25,6 +25,8 @@ var ErrTimeout = errors.New("timeout")
 type Options struct {
 	// UsesRealCrypto selects package crypto instead of package fastcrypto.
 	UsesRealCrypto bool
+	// Suite, if set, replaces both.
+	Suite crypto.Suite
 	// Trace, if set, receives a line per fault, commit, receipt and log record.
 	Trace io.Writer
 	// TracesMessages adds a line per message to Trace.
@@ -57,6 +59,8 @@ type World struct {
 	// UsesSDKRetries makes later requests choose their orderer and time out as in the SDK. The default is a random
 	// orderer and a short random timeout, which finds more races, but multiplies the load of a slow cluster.
 	UsesSDKRetries bool
+	// MaxEventCount ends a run whose machines exchange messages without bound.
+	MaxEventCount uint64
 	// MaxDocumentBytes, a power of two, bounds the values that DrawArrival writes.
 	MaxDocumentBytes int
 	// BusyBytesPerSecond is the argument of Orderer.SetBusyBytesPerSecond at each start of an orderer.
@@ -83,14 +87,14 @@ type World struct {
 
 // NewWorld returns a world whose nodes have their initial disks and have not started.
 func NewWorld(seed uint64, topology Topology, options Options) (*World, error) {
-	d, err := getDeployment(topology, options.UsesRealCrypto)
+	d, err := getDeployment(topology, options)
 	if err != nil {
 		return nil, fmt.Errorf("provision %s: %w", topology, err)
 	}
 	w := &World{
 		Topology: topology, Parameters: d.consortium.Parameters, Consortium: d.consortium, Workload: d.workload,
 		Network: simnet.New(seed, d.consortium.Parameters), Random: rand.New(rand.NewPCG(seed, 2)),
-		Counters: Counters{}, MaxDocumentBytes: 1 << 10, options: options, nodesByID: map[ledger.NodeID]*Node{},
+		Counters: Counters{}, MaxEventCount: defaultMaxEventCount, MaxDocumentBytes: 1 << 10, options: options, nodesByID: map[ledger.NodeID]*Node{},
 	}
 	for _, collection := range topology.Collections {
 		directory := w.GetDirectory(topology.GetCompanyID(collection.Members[0]))
@@ -199,8 +203,8 @@ func (w *World) RunFor(duration time.Duration) error {
 func (w *World) runEvents(timeout time.Duration, condition func() bool) bool {
 	return w.Network.RunUntil(timeout, func() bool {
 		w.monitor.checkReports()
-		if w.Network.CountEvents() > maxEventCount {
-			w.ReportViolation("the run exceeds %d events", maxEventCount)
+		if w.Network.CountEvents() > w.MaxEventCount {
+			w.ReportViolation("the run exceeds %d events", w.MaxEventCount)
 		}
 		return w.violation != nil || condition()
 	})

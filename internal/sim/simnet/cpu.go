@@ -13,6 +13,9 @@ type CPU struct {
 	EventCost time.Duration
 	// SendCost follows each message to each destination, and KiBCost each KiB that the host sends or receives.
 	SendCost, KiBCost time.Duration
+	// WriteCost, if set, makes the messages of one round of the event loop share a write on each link without a bottleneck or loss.
+	// A write costs the sender's loop WriteCost, the receiver's ReadCost, and any core of each KernelCost.
+	WriteCost, ReadCost, KernelCost time.Duration
 	// WorkFactor multiplies the time that the machine declares with node.ChargeCPU for signatures and transactions.
 	WorkFactor float64
 }
@@ -45,10 +48,21 @@ func (h *Host) SetCPU(cpu CPU) { h.processor.CPU = cpu }
 func (h *Host) GetCPUTime() time.Duration { return h.processor.busyTime }
 
 // ChargeCPU implements node.CPUCharger.
-func (e *hostEnv) ChargeCPU(duration time.Duration) {
-	p := &e.host.processor
+func (e *hostEnv) ChargeCPU(duration time.Duration) { e.host.processor.chargeWork(duration) }
+
+func (p *processor) chargeWork(duration time.Duration) {
 	p.chargedTime += time.Duration(p.WorkFactor * float64(duration))
 }
+
+// ChargeCPU is node.ChargeCPU for the host of the running event, if it has one.
+func (n *Network) ChargeCPU(duration time.Duration) {
+	if n.runningHost != nil {
+		n.runningHost.processor.chargeWork(duration)
+	}
+}
+
+// BlockJob delays the completion of the running job by duration, without the use of a core.
+func (n *Network) BlockJob(duration time.Duration) { n.blockedTime += duration }
 
 func (p *processor) chargeBytes(byteCount int) {
 	p.chargedTime += p.KiBCost * time.Duration(byteCount) / 1024

@@ -89,9 +89,9 @@ func (e *hostEnv) Send(message *wire.Message, to ...ledger.NodeID) {
 func (e *hostEnv) RunAsync(work, done func()) {
 	n := e.network
 	job := e.schedule(e.host.JobDelay+n.drawDuration(0, n.MaxJobDelay/2), func() {
-		e.host.processor.chargedTime = 0
+		e.host.processor.chargedTime, n.blockedTime = 0, 0
 		work()
-		e.schedule(e.host.processor.chargedTime+n.drawDuration(0, n.MaxJobDelay/2), done)
+		e.schedule(e.host.processor.chargedTime+n.blockedTime+n.drawDuration(0, n.MaxJobDelay/2), done)
 	})
 	if job != nil {
 		job.isJob = true

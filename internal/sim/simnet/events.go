@@ -102,7 +102,9 @@ func (n *Network) runEvent(next *event) {
 	}
 	n.eventCount++
 	n.mixHash(uint64(n.elapsed))
+	n.runningHost = next.owner
 	next.run()
+	n.runningHost = nil
 	if n.OnEventEnd != nil && next.owner != nil {
 		n.OnEventEnd(next.owner)
 	}

@@ -35,6 +35,7 @@ type Host struct {
 	// deferred holds the events that became due during the pause.
 	deferred  []*event
 	processor processor
+	output    output
 	// JobDelay precedes each job of the host, as a disk that hangs would.
 	JobDelay time.Duration
 }
@@ -101,6 +102,7 @@ func (h *Host) stop(isNoticed bool) {
 	h.env, h.machine, h.isPaused = nil, nil, false
 	h.network.cancelHostEvents(h)
 	h.dispatchEvents()
+	h.discardOutput()
 	for _, outgoing := range h.directions {
 		outgoing.state, outgoing.pending, outgoing.isDialing = stateUnknown, nil, false
 		outgoing.disconnect(isNoticed && !outgoing.isBlocked)

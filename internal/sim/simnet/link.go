@@ -52,6 +52,8 @@ type direction struct {
 	// pending holds the messages sent during the first dial.
 	isDialing bool
 	pending   [][]byte
+	// buffered holds the messages of the next write.
+	buffered [][]byte
 }
 
 func (h *Host) getDirection(peer *Host) *direction {
@@ -101,6 +103,8 @@ func (d *direction) transmit(encoded []byte) {
 	case !d.isCarrying(d.connection) || d.source.network.drawBool(d.getConditions().LossProbability):
 	case d.bottleneck != nil:
 		d.bottleneck.queueMessage(d, encoded)
+	case d.source.processor.WriteCost > 0 && d.getConditions().LossProbability == 0:
+		d.bufferMessage(encoded)
 	default:
 		d.propagate(d.connection, encoded)
 	}

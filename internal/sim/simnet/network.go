@@ -65,6 +65,9 @@ type Network struct {
 	lastSequence uint64
 	eventCount   uint64
 	hash         uint64
+	// runningHost owns the running event, which BlockJob has delayed by blockedTime.
+	runningHost *Host
+	blockedTime time.Duration
 }
 
 // New returns a network without hosts, with reliable links of 0.2 to 1 ms.
