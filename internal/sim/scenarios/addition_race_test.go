@@ -72,7 +72,7 @@ func checkLateApprovalOfAddition(t *testing.T, format ledger.Format, isLeaderFau
 }
 
 func TestLateApprovalOfWithdrawnAdditionPreventsNoRemoval(t *testing.T) {
-	runInFormats3And4(t, func(t *testing.T, format ledger.Format) {
+	runFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) {
 		t.Parallel()
 		checkLateApprovalOfAddition(t, format, false)
 		checkLateApprovalOfAddition(t, format, true)

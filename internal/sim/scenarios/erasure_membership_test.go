@@ -98,7 +98,7 @@ func TestClockThatIsBehindReleasesNoVersionThatADependentReads(t *testing.T) {
 
 // Only one of the company's clusters votes in the dependent, and an executor sees no other shard's probes.
 func TestEveryShardErasesBesideDependentThatCannotRead(t *testing.T) {
-	runInFormats3And4(t, func(t *testing.T, format ledger.Format) {
+	runFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) {
 		t.Parallel()
 		topology := sim.NewTopology(2, 0, 0, 0, "a+b+c", "a+c")
 		topology.Format = format

@@ -51,7 +51,10 @@ func TestLogRetentionKeepsBlocksThatARemovedMemberNeeds(t *testing.T) {
 	for name, test := range map[string]struct {
 		format           ledger.Format
 		isRetentionEarly bool
-	}{"retention after the removal": {ledger.Format4, false}, "retention before the removal in format 3": {ledger.Format3, true}} {
+	}{
+		"retention after the removal": {ledger.CurrentFormat, false}, "retention after the removal in format 4": {ledger.Format4, false},
+		"retention before the removal in format 3": {ledger.Format3, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			s, all, partners := startWithMissedRead(t, test.format)
 			if !test.isRetentionEarly {
@@ -74,38 +77,44 @@ func TestLogRetentionKeepsBlocksThatARemovedMemberNeeds(t *testing.T) {
 }
 
 func TestRemovalFromTheDependentEndsTheWaitForARemovedMember(t *testing.T) {
-	s, all, partners := startWithMissedRead(t, ledger.Format4)
-	s.removeAllBut(all, 1, 2, 3, 5)
-	s.retainLogs(1, 2, 3, 5)
-	s.passLogRetention(all)
-	s.requireLogHeldFor(all, "d")
-	s.removeAllBut(partners, 1, 2, 3)
-	s.waitForPruningAt(all, 1)
+	runFromFormat(t, ledger.Format4, func(t *testing.T, format ledger.Format) {
+		s, all, partners := startWithMissedRead(t, format)
+		s.removeAllBut(all, 1, 2, 3, 5)
+		s.retainLogs(1, 2, 3, 5)
+		s.passLogRetention(all)
+		s.requireLogHeldFor(all, "d")
+		s.removeAllBut(partners, 1, 2, 3)
+		s.waitForPruningAt(all, 1)
+	})
 }
 
 // A closed copy has a horizon of its own.
 func TestClosedCopyKeepsBlocksThatAnOmittedMemberNeeds(t *testing.T) {
-	s, all, partners := startWithMissedRead(t, ledger.Format4)
-	s.ChangeMembership(all, newClosure(1, 2, 3, 5))
-	s.runUntil("the closure", func() bool { return s.getCommittedTip(all).IsClosed() })
-	s.retainLogs(1)
-	s.passLogRetention(all)
-	s.requireLogHeldFor(all, "d")
-	s.restartNodes()
-	s.requireApplied(s.submitAdd(4, partners, 0))
-	s.waitForPruningAt(all, 1)
+	runFromFormat(t, ledger.Format4, func(t *testing.T, format ledger.Format) {
+		s, all, partners := startWithMissedRead(t, format)
+		s.ChangeMembership(all, newClosure(1, 2, 3, 5))
+		s.runUntil("the closure", func() bool { return s.getCommittedTip(all).IsClosed() })
+		s.retainLogs(1)
+		s.passLogRetention(all)
+		s.requireLogHeldFor(all, "d")
+		s.restartNodes()
+		s.requireApplied(s.submitAdd(4, partners, 0))
+		s.waitForPruningAt(all, 1)
+	})
 }
 
 // Every quorum of pair includes d, which therefore has each block that pair names.
 func TestRemovedMemberOfASmallDependentHoldsBackNoBlock(t *testing.T) {
-	s := startSingleNodeTiers(t, ledger.Format4, "a+b+c+d", "a+d")
-	all := s.FindCollection("a+b+c+d")
-	s.requireApplied(s.submitCopy(1, s.FindCollection("a+d"), all))
-	s.stopCompany(4)
-	s.removeAllBut(all, 1, 2, 3)
-	s.retainLogs(1, 2, 3)
-	s.passLogRetention(all)
-	s.waitForPruningAt(all, 1)
+	runFromFormat(t, ledger.Format4, func(t *testing.T, format ledger.Format) {
+		s := startSingleNodeTiers(t, format, "a+b+c+d", "a+d")
+		all := s.FindCollection("a+b+c+d")
+		s.requireApplied(s.submitCopy(1, s.FindCollection("a+d"), all))
+		s.stopCompany(4)
+		s.removeAllBut(all, 1, 2, 3)
+		s.retainLogs(1, 2, 3)
+		s.passLogRetention(all)
+		s.waitForPruningAt(all, 1)
+	})
 }
 
 // One voter of d's seat never answers, and the other three suffice.
@@ -124,46 +133,50 @@ func TestOneSilentVoterOfARemovedMemberHoldsBackNoBlock(t *testing.T) {
 
 // d does not restart, so it asks for nothing, and it is two epochs behind the removal.
 func TestPartitionedMemberLearnsOfEpochsBeforeItsRemoval(t *testing.T) {
-	s := startSingleNodeTiers(t, ledger.Format4, "a+b+c+d+e+f", "a+b+c+d")
-	all, partners := s.FindCollection("a+b+c+d+e+f"), s.FindCollection("a+b+c+d")
-	s.commitBlocks(all, 1)
-	s.runFor(2 * time.Second)
-	s.Isolate(s.listCompanyNodes(4), simnet.PartitionSilent)
-	seat := ledger.BuildSeat(s.GetOperator(5).Member.Manifest, 0)
-	seat.Revision = 1
-	s.GetOperator(5).ApproveChanges(&wire.Change{Collection: uint64(all.ID), Seat: seat})
-	s.GetOperator(5).UpdateNodes(func(*sim.Node) bool { return true })
-	s.runUntil("the next epoch", func() bool { return s.GetCommittee(all).Epoch == 1 })
-	s.commitBlocks(all, 3)
-	s.requireApplied(s.submitCopy(1, partners, all))
-	s.removeAllBut(all, 1, 2, 3, 5, 6)
-	s.runFor(30 * time.Second)
-	s.Network.Heal()
-	s.requireApplied(s.submitAdd(4, partners, 0))
+	runFromFormat(t, ledger.Format4, func(t *testing.T, format ledger.Format) {
+		s := startSingleNodeTiers(t, format, "a+b+c+d+e+f", "a+b+c+d")
+		all, partners := s.FindCollection("a+b+c+d+e+f"), s.FindCollection("a+b+c+d")
+		s.commitBlocks(all, 1)
+		s.runFor(2 * time.Second)
+		s.Isolate(s.listCompanyNodes(4), simnet.PartitionSilent)
+		seat := ledger.BuildSeat(s.GetOperator(5).Member.Manifest, 0)
+		seat.Revision = 1
+		s.GetOperator(5).ApproveChanges(&wire.Change{Collection: uint64(all.ID), Seat: seat})
+		s.GetOperator(5).UpdateNodes(func(*sim.Node) bool { return true })
+		s.runUntil("the next epoch", func() bool { return s.GetCommittee(all).Epoch == 1 })
+		s.commitBlocks(all, 3)
+		s.requireApplied(s.submitCopy(1, partners, all))
+		s.removeAllBut(all, 1, 2, 3, 5, 6)
+		s.runFor(30 * time.Second)
+		s.Network.Heal()
+		s.requireApplied(s.submitAdd(4, partners, 0))
+	})
 }
 
 // Both halves close all without the other. The second half has no finalization of the last block, and never fetches one.
 func TestMembersThatOmitEachOtherAwaitNoBlock(t *testing.T) {
-	s := startSingleNodeTiers(t, ledger.Format4, "a+b+c+d+e+f", "a+b+c+d")
-	s.SendObservers = nil
-	all := s.FindCollection("a+b+c+d+e+f")
-	s.commitBlocks(all, 3)
-	s.runFor(time.Second)
-	s.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
-		return to.Cluster().Company > 3 && message.GetVotes().GetKind() == wire.VoteKind_VOTE_KIND_FINALIZE
-	}
-	height := s.getCommittedTip(all).Height
-	s.submitAdd(1, all, 0)
-	s.runUntil("the block at a", func() bool { return s.getStatus(firstCluster.Orderer(0), all).Height > height })
-	s.Isolate(s.listCompanyNodes(4, 5, 6), simnet.PartitionSilent)
-	s.isDropped = nil
-	s.ChangeMembership(all, newClosure(4, 5, 6))
-	s.ChangeMembership(all, newClosure(1, 2, 3))
-	s.runUntil("both closures", func() bool {
-		return s.getStatus(firstCluster.Orderer(0), all).IsClosed && s.getStatus(ledger.ClusterID{Company: 4}.Orderer(0), all).IsClosed
+	runFromFormat(t, ledger.Format4, func(t *testing.T, format ledger.Format) {
+		s := startSingleNodeTiers(t, format, "a+b+c+d+e+f", "a+b+c+d")
+		s.SendObservers = nil
+		all := s.FindCollection("a+b+c+d+e+f")
+		s.commitBlocks(all, 3)
+		s.runFor(time.Second)
+		s.isDropped = func(to ledger.NodeID, message *wire.Message) bool {
+			return to.Cluster().Company > 3 && message.GetVotes().GetKind() == wire.VoteKind_VOTE_KIND_FINALIZE
+		}
+		height := s.getCommittedTip(all).Height
+		s.submitAdd(1, all, 0)
+		s.runUntil("the block at a", func() bool { return s.getStatus(firstCluster.Orderer(0), all).Height > height })
+		s.Isolate(s.listCompanyNodes(4, 5, 6), simnet.PartitionSilent)
+		s.isDropped = nil
+		s.ChangeMembership(all, newClosure(4, 5, 6))
+		s.ChangeMembership(all, newClosure(1, 2, 3))
+		s.runUntil("both closures", func() bool {
+			return s.getStatus(firstCluster.Orderer(0), all).IsClosed && s.getStatus(ledger.ClusterID{Company: 4}.Orderer(0), all).IsClosed
+		})
+		s.Network.Heal()
+		s.retainLogs(1)
+		s.passLogRetention(all)
+		s.waitForPruningAt(all, 1)
 	})
-	s.Network.Heal()
-	s.retainLogs(1)
-	s.passLogRetention(all)
-	s.waitForPruningAt(all, 1)
 }

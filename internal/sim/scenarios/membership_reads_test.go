@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +14,7 @@ import (
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/ledger/ledgertest"
 	"pinegate.example/cordon/internal/orderer"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
@@ -85,16 +85,15 @@ func (s *scenario) requireAuditPasses(company ledger.CompanyID, collection *ledg
 	s.requireTrue(err == nil && len(result.Findings) == 0 && result.Height == s.getCommittedTip(collection).Height, "the audit gives %+v and %v", result, err)
 }
 
-func runInFormats3And4(t *testing.T, runTest func(t *testing.T, format ledger.Format)) {
+// runFromFormat runs runTest in firstFormat and each later format, in parallel with other tests.
+func runFromFormat(t *testing.T, firstFormat ledger.Format, runTest func(t *testing.T, format ledger.Format)) {
 	t.Parallel()
-	for _, format := range []ledger.Format{ledger.Format3, ledger.Format4} {
-		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { runTest(t, format) })
-	}
+	ledgertest.RunFromFormat(t, firstFormat, runTest)
 }
 
 // d founded orders, and was added to all. e replaces d in both, and so never gets d's manifest.
 func TestAddedMemberExecutesReadsAfterReplacingAMember(t *testing.T) {
-	runInFormats3And4(t, func(t *testing.T, format ledger.Format) {
+	runFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) {
 		s := startSingleNodeTiers(t, format, "a+b+c", "a+b+d", "e")
 		all, orders := s.FindCollection("a+b+c"), s.FindCollection("a+b+d")
 		s.joinCollection(all, 4)
@@ -139,7 +138,7 @@ func startWithLostEntry(t *testing.T, format ledger.Format) (s *scenario, orders
 }
 
 func TestReadOfCollectionThatNamesALostBlock(t *testing.T) {
-	runInFormats3And4(t, func(t *testing.T, format ledger.Format) {
+	runFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) {
 		s, orders := startWithLostEntry(t, format)
 		private := s.FindCollection("d")
 		term := s.getCommittedTip(private).Term
@@ -148,14 +147,14 @@ func TestReadOfCollectionThatNamesALostBlock(t *testing.T) {
 		s.requireApplied(s.submitAdd(4, private, 0))
 		s.requireTrue(s.getCommittedTip(private).Term == term, "the read has caused a leader change")
 		// Voters of v0.3.0 refuse every vector with that read.
-		s.requireTrue((read.Receipt != nil) == (format == ledger.Format4), "the read has the receipt %v", read.Receipt)
+		s.requireTrue((read.Receipt != nil) == (format >= ledger.Format4), "the read has the receipt %v", read.Receipt)
 		s.requireAuditPasses(4, orders, s.GetOperator(4).Member.Directory)
 		s.requireAuditPasses(4, private, s.GetOperator(4).Member.Directory)
 	})
 }
 
 func TestCollectionThatNamesALostBlockAdoptsADependency(t *testing.T) {
-	runInFormats3And4(t, func(t *testing.T, format ledger.Format) {
+	runFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) {
 		s := startSingleNodeTiers(t, format, "a+b+c+d", "a+b", "d", "b+e+f")
 		all, orders, prices := s.FindCollection("a+b+c+d"), s.FindCollection("a+b"), s.FindCollection("b+e+f")
 		s.removeAllBut(all, 1, 2, 3)
@@ -225,74 +224,82 @@ func TestRemovedMemberGetsTheBlocksBeforeItsRemoval(t *testing.T) {
 
 // d leads pair in turn, and gets no announcements of all, which the vector of partners names.
 func TestRemovedMemberReadsACollectionThatNamesItsFormerOne(t *testing.T) {
-	s := startSingleNodeTiers(t, ledger.Format3, "a+b+c+d+e", "a+b+c+d", "c+d")
-	all, partners, pair := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c+d"), s.FindCollection("c+d")
-	s.commitBlocks(all, 3)
-	s.requireApplied(s.submitCopy(1, partners, all))
-	s.removeAllBut(all, 1, 2, 3, 5)
-	for range 2 {
-		s.stopCompany(4)
-		s.restartNodes()
-		s.requireApplied(s.submitCopy(4, pair, partners))
-	}
+	runFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) {
+		s := startSingleNodeTiers(t, format, "a+b+c+d+e", "a+b+c+d", "c+d")
+		all, partners, pair := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c+d"), s.FindCollection("c+d")
+		s.commitBlocks(all, 3)
+		s.requireApplied(s.submitCopy(1, partners, all))
+		s.removeAllBut(all, 1, 2, 3, 5)
+		for range 2 {
+			s.stopCompany(4)
+			s.restartNodes()
+			s.requireApplied(s.submitCopy(4, pair, partners))
+		}
+	})
 }
 
 func TestRemovedMemberClosesCollectionsThatReadEachOther(t *testing.T) {
-	s := startSingleNodeTiers(t, ledger.Format3, "b+a+c", "b+a+d+e")
-	east, west := s.FindCollection("b+a+c"), s.FindCollection("b+a+d+e")
-	s.joinCollection(west, 3)
-	s.joinCollection(east, 4)
-	s.joinCollection(east, 5)
-	s.approveDependencies(1, 2, 3, 4, 5)
-	for _, pair := range [][2]*ledger.Collection{{east, west}, {west, east}, {east, west}} {
-		s.requireApplied(s.submitCopy(1, pair[0], pair[1]))
-	}
-	s.removeAllBut(east, 1, 3, 4, 5)
-	s.removeAllBut(west, 1, 3, 4, 5)
-	s.closeAlone(2, east)
-	s.requireTrue(!s.getStatus(ledger.ClusterID{Company: 2}.Orderer(0), east).IsClosed, "east has closed while west is open")
-	s.closeAlone(2, west)
-	s.awaitReadiness(2)
-	s.readIncrementCount(2, east)
-	s.readIncrementCount(2, west)
+	runFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) {
+		s := startSingleNodeTiers(t, format, "b+a+c", "b+a+d+e")
+		east, west := s.FindCollection("b+a+c"), s.FindCollection("b+a+d+e")
+		s.joinCollection(west, 3)
+		s.joinCollection(east, 4)
+		s.joinCollection(east, 5)
+		s.approveDependencies(1, 2, 3, 4, 5)
+		for _, pair := range [][2]*ledger.Collection{{east, west}, {west, east}, {east, west}} {
+			s.requireApplied(s.submitCopy(1, pair[0], pair[1]))
+		}
+		s.removeAllBut(east, 1, 3, 4, 5)
+		s.removeAllBut(west, 1, 3, 4, 5)
+		s.closeAlone(2, east)
+		s.requireTrue(!s.getStatus(ledger.ClusterID{Company: 2}.Orderer(0), east).IsClosed, "east has closed while west is open")
+		s.closeAlone(2, west)
+		s.awaitReadiness(2)
+		s.readIncrementCount(2, east)
+		s.readIncrementCount(2, west)
+	})
 }
 
 func TestClosureInCycleIsRefusedWithoutTheOtherCollection(t *testing.T) {
-	s := startSingleNodeTiers(t, ledger.Format4, "b+a+c", "b+a+d+e")
-	east, west := s.FindCollection("b+a+c"), s.FindCollection("b+a+d+e")
-	s.joinCollection(west, 3)
-	s.joinCollection(east, 4)
-	s.joinCollection(east, 5)
-	s.approveDependencies(1, 2, 3, 4, 5)
-	s.removeAllBut(east, 1, 3, 4, 5)
-	member, others, orderer := s.GetOperator(2).Member, []ledger.CompanyID{1, 3, 4, 5}, ledger.ClusterID{Company: 2}.Orderer(0)
-	cycle := []*ledger.Collection{member.Directory.FindCollection(east.ID), member.Directory.FindCollection(west.ID)}
-	_, err := member.BuildClosures(cycle[:1], others)
-	s.requireTrue(errors.Is(err, provision.ErrOpenDependent) && strings.Contains(err.Error(), west.Name), "the closure of east alone gives %v", err)
-	closures := require.Value(member.BuildClosures(cycle, others))
+	runFromFormat(t, ledger.Format4, func(t *testing.T, format ledger.Format) {
+		s := startSingleNodeTiers(t, format, "b+a+c", "b+a+d+e")
+		east, west := s.FindCollection("b+a+c"), s.FindCollection("b+a+d+e")
+		s.joinCollection(west, 3)
+		s.joinCollection(east, 4)
+		s.joinCollection(east, 5)
+		s.approveDependencies(1, 2, 3, 4, 5)
+		s.removeAllBut(east, 1, 3, 4, 5)
+		member, others, orderer := s.GetOperator(2).Member, []ledger.CompanyID{1, 3, 4, 5}, ledger.ClusterID{Company: 2}.Orderer(0)
+		cycle := []*ledger.Collection{member.Directory.FindCollection(east.ID), member.Directory.FindCollection(west.ID)}
+		_, err := member.BuildClosures(cycle[:1], others)
+		s.requireTrue(errors.Is(err, provision.ErrOpenDependent) && strings.Contains(err.Error(), west.Name), "the closure of east alone gives %v", err)
+		closures := require.Value(member.BuildClosures(cycle, others))
 
-	// The command approves both at once. An orderer that has only the first approval names the second.
-	s.ChangeMembership(east, closures[0])
-	s.runUntil("a status that names west", func() bool { return strings.Contains(s.getStatus(orderer, east).WaitingFor, west.Name) })
-	s.ChangeMembership(west, closures[1])
-	s.runUntil("the closures", func() bool { return s.getStatus(orderer, east).IsClosed && s.getStatus(orderer, west).IsClosed })
+		// The command approves both at once. An orderer that has only the first approval names the second.
+		s.ChangeMembership(east, closures[0])
+		s.runUntil("a status that names west", func() bool { return strings.Contains(s.getStatus(orderer, east).WaitingFor, west.Name) })
+		s.ChangeMembership(west, closures[1])
+		s.runUntil("the closures", func() bool { return s.getStatus(orderer, east).IsClosed && s.getStatus(orderer, west).IsClosed })
+	})
 }
 
 // Each of d's two join blocks names a block of the other collection.
 func TestMemberJoinsCollectionsThatReadEachOther(t *testing.T) {
-	s := startSingleNodeTiers(t, ledger.Format3, "a+b", "a+b+c", "d", "e")
-	east, west := s.FindCollection("a+b"), s.FindCollection("a+b+c")
-	s.joinCollection(east, 3)
-	s.joinCollection(east, 5)
-	s.joinCollection(west, 5)
-	s.approveDependencies(1, 2, 3, 5)
-	s.requireApplied(s.submitCopy(1, west, east))
-	s.joinCollection(west, 4)
-	s.commitBlocks(west, 1)
-	s.requireApplied(s.submitCopy(1, east, west))
-	s.joinCollection(east, 4)
-	s.approveDependencies(4)
-	s.requireApplied(s.submitCopy(4, s.FindCollection("d"), east))
+	runFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) {
+		s := startSingleNodeTiers(t, format, "a+b", "a+b+c", "d", "e")
+		east, west := s.FindCollection("a+b"), s.FindCollection("a+b+c")
+		s.joinCollection(east, 3)
+		s.joinCollection(east, 5)
+		s.joinCollection(west, 5)
+		s.approveDependencies(1, 2, 3, 5)
+		s.requireApplied(s.submitCopy(1, west, east))
+		s.joinCollection(west, 4)
+		s.commitBlocks(west, 1)
+		s.requireApplied(s.submitCopy(1, east, west))
+		s.joinCollection(east, 4)
+		s.approveDependencies(4)
+		s.requireApplied(s.submitCopy(4, s.FindCollection("d"), east))
+	})
 }
 
 // d shares pair with c, and joins all after c's removal.
@@ -340,7 +347,7 @@ func TestMemberThatIsBeingRemovedLearnsNoDependency(t *testing.T) {
 }
 
 func TestCollectionReadsADependencyThatLacksARemovedFounder(t *testing.T) {
-	runInFormats3And4(t, func(t *testing.T, format ledger.Format) {
+	runFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) {
 		s := startSingleNodeTiers(t, format, "a+b+c", "a+b+d")
 		orders, prices := s.FindCollection("a+b+c"), s.FindCollection("a+b+d")
 		s.removeAllBut(orders, 1, 2)
@@ -359,32 +366,36 @@ func TestCollectionReadsADependencyThatLacksARemovedFounder(t *testing.T) {
 }
 
 func TestAuditAtMemberThatLacksARemovedFounder(t *testing.T) {
-	s := startSingleNodeTiers(t, ledger.Format3, "a+b+c", "d")
-	all := s.FindCollection("a+b+c")
-	s.removeAllBut(all, 1, 2)
-	s.joinCollection(all, 4)
-	s.commitBlocks(all, 1)
-	s.requireAuditPasses(4, all, s.GetOperator(4).Member.Directory)
+	runFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) {
+		s := startSingleNodeTiers(t, format, "a+b+c", "d")
+		all := s.FindCollection("a+b+c")
+		s.removeAllBut(all, 1, 2)
+		s.joinCollection(all, 4)
+		s.commitBlocks(all, 1)
+		s.requireAuditPasses(4, all, s.GetOperator(4).Member.Directory)
+	})
 }
 
 func TestAuditWithFilesFromBeforeAChangeOfMembersAccusesNobody(t *testing.T) {
-	s := startSingleNodeTiers(t, ledger.Format3, "a+b+c", "d")
-	all, oldDirectory := s.FindCollection("a+b+c"), s.GetDirectory(1)
-	s.commitBlocks(all, 1)
-	s.removeAllBut(all, 1, 2)
-	s.commitBlocks(all, 1)
-	s.requireAuditPasses(1, all, oldDirectory)
+	runFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) {
+		s := startSingleNodeTiers(t, format, "a+b+c", "d")
+		all, oldDirectory := s.FindCollection("a+b+c"), s.GetDirectory(1)
+		s.commitBlocks(all, 1)
+		s.removeAllBut(all, 1, 2)
+		s.commitBlocks(all, 1)
+		s.requireAuditPasses(1, all, oldDirectory)
 
-	s.joinCollection(all, 4)
-	s.ChangeMembership(all, newClosure(1, 2, 4))
-	s.runFor(10 * time.Second)
-	result, err := s.auditAs(1, all, oldDirectory)
-	s.requireTrue(err != nil && strings.Contains(err.Error(), "cordon operator issue") && len(result.Findings) == 0, "the audit gives %+v and %v", result, err)
+		s.joinCollection(all, 4)
+		s.ChangeMembership(all, newClosure(1, 2, 4))
+		s.runFor(10 * time.Second)
+		result, err := s.auditAs(1, all, oldDirectory)
+		s.requireTrue(err != nil && strings.Contains(err.Error(), "cordon operator issue") && len(result.Findings) == 0, "the audit gives %+v and %v", result, err)
+	})
 }
 
 // b, c and d are a quorum of partners, and do not learn of their removal from all: the offers of the split are lost.
 func TestVersionsThatRemovedMembersCanReadAreKept(t *testing.T) {
-	runInFormats3And4(t, func(t *testing.T, format ledger.Format) {
+	runFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) {
 		s := startSingleNodeTiers(t, format, "a+b+c+d+e+f+g", "a+b+c+d")
 		all, partners := s.FindCollection("a+b+c+d+e+f+g"), s.FindCollection("a+b+c+d")
 		s.isDropped = func(_ ledger.NodeID, message *wire.Message) bool {

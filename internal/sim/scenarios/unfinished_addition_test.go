@@ -57,33 +57,39 @@ func (s *scenario) requireWriteAfterJoining(orders *ledger.Collection, joinColle
 }
 
 func TestAddedMemberKeepsVersionsInClosedCopyUntilItJoins(t *testing.T) {
-	s := startSingleNodeTiers(t, ledger.Format4, "a+b+c+d+e", "a+b+c")
-	all, orders := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c")
-	joinCollection := s.readBeforeJoining(all, orders)
-	s.closeAndRetainVersions(all)
-	s.requireErasureAfterAddition(all, func() { s.requireWriteAfterJoining(orders, joinCollection) })
+	runFromFormat(t, ledger.Format4, func(t *testing.T, format ledger.Format) {
+		s := startSingleNodeTiers(t, format, "a+b+c+d+e", "a+b+c")
+		all, orders := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c")
+		joinCollection := s.readBeforeJoining(all, orders)
+		s.closeAndRetainVersions(all)
+		s.requireErasureAfterAddition(all, func() { s.requireWriteAfterJoining(orders, joinCollection) })
+	})
 }
 
 func TestAbandonedAdditionDelaysNoErasure(t *testing.T) {
-	s := startSingleNodeTiers(t, ledger.Format4, "a+b+c+d+e", "a+b+c")
-	all, o := s.FindCollection("a+b+c+d+e"), s.GetOperator(4)
-	s.readBeforeJoining(all, s.FindCollection("a+b+c"))
-	s.closeAndRetainVersions(all)
-	s.requireErasureAfterAddition(all, func() {
-		o.Member.AddingCollections = nil
-		o.UpdateNodes(func(*sim.Node) bool { return true })
+	runFromFormat(t, ledger.Format4, func(t *testing.T, format ledger.Format) {
+		s := startSingleNodeTiers(t, format, "a+b+c+d+e", "a+b+c")
+		all, o := s.FindCollection("a+b+c+d+e"), s.GetOperator(4)
+		s.readBeforeJoining(all, s.FindCollection("a+b+c"))
+		s.closeAndRetainVersions(all)
+		s.requireErasureAfterAddition(all, func() {
+			o.Member.AddingCollections = nil
+			o.UpdateNodes(func(*sim.Node) bool { return true })
+		})
 	})
 }
 
 // The removal ends the hold that a, b and c have requested.
 func TestAddedMemberKeepsVersionsThatRemovedMembersHaveRead(t *testing.T) {
-	s := startSingleNodeTiers(t, ledger.Format4, "a+b+c+d+e+f+g", "a+b+c")
-	all, orders := s.FindCollection("a+b+c+d+e+f+g"), s.FindCollection("a+b+c")
-	s.retainVersionsOf(all)
-	joinCollection := s.readBeforeJoining(all, orders)
-	s.removeAllBut(all, 4, 5, 6, 7)
-	s.passClosedRetentions(4, all)
-	s.runFor(2 * time.Minute)
-	s.requireTrue(s.getStatus(ledger.ClusterID{Company: 5}.Executor(0), all).ErasedPosition > 0, "e has erased nothing after the removal")
-	s.requireWriteAfterJoining(orders, joinCollection)
+	runFromFormat(t, ledger.Format4, func(t *testing.T, format ledger.Format) {
+		s := startSingleNodeTiers(t, format, "a+b+c+d+e+f+g", "a+b+c")
+		all, orders := s.FindCollection("a+b+c+d+e+f+g"), s.FindCollection("a+b+c")
+		s.retainVersionsOf(all)
+		joinCollection := s.readBeforeJoining(all, orders)
+		s.removeAllBut(all, 4, 5, 6, 7)
+		s.passClosedRetentions(4, all)
+		s.runFor(2 * time.Minute)
+		s.requireTrue(s.getStatus(ledger.ClusterID{Company: 5}.Executor(0), all).ErasedPosition > 0, "e has erased nothing after the removal")
+		s.requireWriteAfterJoining(orders, joinCollection)
+	})
 }

@@ -66,7 +66,7 @@ func (s *scenario) checkLateStart(all, dependent *ledger.Collection, late ledger
 }
 
 func TestAddedMemberThatJoinsLateExecutesEveryRead(t *testing.T) {
-	runInFormats3And4(t, func(t *testing.T, format ledger.Format) {
+	runFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) {
 		s := startSingleNodeTiers(t, format, "a+b+c+d+e", "a+b+c")
 		all, orders := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c")
 		s.retainVersionsOf(all)
@@ -100,7 +100,7 @@ func (s *scenario) startWithLateFounder() (updateFounder func()) {
 }
 
 func TestFounderThatUpdatesLateExecutesEveryRead(t *testing.T) {
-	runInFormats3And4(t, func(t *testing.T, format ledger.Format) {
+	runFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) {
 		t.Parallel()
 		topology := sim.NewTopology(1, 1, 0, 0, "a+b+c+d+e", "a+b+c+d")
 		topology.Format = format
@@ -128,11 +128,13 @@ func (s *scenario) requireReadAfterHold(all, dependent *ledger.Collection, makeM
 }
 
 func TestReadWaitsForTheHoldOfAnAddedMember(t *testing.T) {
-	s := startSingleNodeTiers(t, ledger.Format4, "a+b+c+d+e", "a+b+c")
-	orders := s.FindCollection("a+b+c")
-	s.requireReadAfterHold(s.FindCollection("a+b+c+d+e"), orders, func() {
-		require.Value(s.ApproveAddition(orders, 4))
-		s.waitUntilJoinBlock(orders)
+	runFromFormat(t, ledger.Format4, func(t *testing.T, format ledger.Format) {
+		s := startSingleNodeTiers(t, format, "a+b+c+d+e", "a+b+c")
+		orders := s.FindCollection("a+b+c")
+		s.requireReadAfterHold(s.FindCollection("a+b+c+d+e"), orders, func() {
+			require.Value(s.ApproveAddition(orders, 4))
+			s.waitUntilJoinBlock(orders)
+		})
 	})
 }
 
@@ -185,7 +187,7 @@ func TestHoldNeedsMoreThanOneOrderersWord(t *testing.T) {
 
 // The other orderers restart while d is down, and have no record of its start, as after an upgrade from v0.3.0.
 func TestOutageOfAStartedMemberDelaysNoRead(t *testing.T) {
-	runInFormats3And4(t, func(t *testing.T, format ledger.Format) {
+	runFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) {
 		s := startSingleNodeTiers(t, format, "a+b+c+d+e", "a+b+c+d")
 		all, orders := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c+d")
 		s.retainVersionsOf(all)
@@ -206,7 +208,7 @@ func TestOutageOfAStartedMemberDelaysNoRead(t *testing.T) {
 
 // The collection is empty, so only the saved record distinguishes d from a founder that has not started.
 func TestOutageOfAStartedMemberDelaysNoFirstRead(t *testing.T) {
-	runInFormats3And4(t, func(t *testing.T, format ledger.Format) {
+	runFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) {
 		s := startSingleNodeTiers(t, format, "a+b+c+d+e", "a+b+c+d")
 		all, orders := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c+d")
 		s.retainVersionsOf(all)
@@ -239,17 +241,21 @@ func TestHoldStartsAndEndsWithSeveralShards(t *testing.T) {
 
 // An added member has approved no retention. Its orderers must refuse a replay like its executors, before they discard their checkpoints.
 func TestAddedMemberRefusesAReplayUnderARetention(t *testing.T) {
-	s := startSingleNodeTiers(t, ledger.Format3, "a+b", "c")
-	collection := s.FindCollection("a+b")
-	s.retainVersionsOf(collection)
-	s.joinCollection(collection, 3)
-	err := daemon.CheckReplay(s.GetNode(ledger.ClusterID{Company: 3}.Orderer(0)).Directory)
-	s.requireTrue(err != nil && daemon.CheckReplay(s.GetDirectory(3)) == nil, "the check of the replay gives %v, expected a refusal only after the addition", err)
+	runFromFormat(t, ledger.Format3, func(t *testing.T, format ledger.Format) {
+		s := startSingleNodeTiers(t, format, "a+b", "c")
+		collection := s.FindCollection("a+b")
+		s.retainVersionsOf(collection)
+		s.joinCollection(collection, 3)
+		err := daemon.CheckReplay(s.GetNode(ledger.ClusterID{Company: 3}.Orderer(0)).Directory)
+		s.requireTrue(err != nil && daemon.CheckReplay(s.GetDirectory(3)) == nil, "the check of the replay gives %v, expected a refusal only after the addition", err)
+	})
 }
 
 func TestRetentionThatFollowsAReadIsHeldForALateMember(t *testing.T) {
-	s := startSingleNodeTiers(t, ledger.Format4, "a+b+c+d+e", "a+b+c")
-	s.requireNoError(s.checkReadBeforeRetention())
+	runFromFormat(t, ledger.Format4, func(t *testing.T, format ledger.Format) {
+		s := startSingleNodeTiers(t, format, "a+b+c+d+e", "a+b+c")
+		s.requireNoError(s.checkReadBeforeRetention())
+	})
 }
 
 // checkReadBeforeRetention returns an error unless d, which joins orders late, executes a read from before the retention of all.
@@ -268,20 +274,22 @@ func (s *scenario) checkReadBeforeRetention() error {
 
 // The removal ends the hold, so d could not execute the read.
 func TestMemberThatIsOmittedBeforeItStartsGetsNoBlock(t *testing.T) {
-	s := startSingleNodeTiers(t, ledger.Format4, "a+b+c+d+e", "a+b+c")
-	all, orders := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c")
-	s.retainVersionsOf(all)
-	joinCollection := require.Value(s.ApproveAddition(orders, 4))
-	s.waitUntilJoinBlock(orders)
-	joinHeight := s.getCommittedTip(orders).Height
-	s.commitBlocks(all, 1)
-	s.requireApplied(s.submitCopy(1, orders, all))
-	s.removeAllBut(orders, 1, 2, 3)
-	s.passRetentions(all)
-	s.requireNoError(joinCollection())
-	s.runFor(20 * time.Second)
-	s.requireTrue(s.getStatus(ledger.ClusterID{Company: 4}.Orderer(0), orders).Height == joinHeight, "d has got blocks")
-	s.closeAlone(4, orders)
-	s.requireNoError(s.GetOperator(4).ReissueProfiles())
-	s.readIncrementCount(4, orders)
+	runFromFormat(t, ledger.Format4, func(t *testing.T, format ledger.Format) {
+		s := startSingleNodeTiers(t, format, "a+b+c+d+e", "a+b+c")
+		all, orders := s.FindCollection("a+b+c+d+e"), s.FindCollection("a+b+c")
+		s.retainVersionsOf(all)
+		joinCollection := require.Value(s.ApproveAddition(orders, 4))
+		s.waitUntilJoinBlock(orders)
+		joinHeight := s.getCommittedTip(orders).Height
+		s.commitBlocks(all, 1)
+		s.requireApplied(s.submitCopy(1, orders, all))
+		s.removeAllBut(orders, 1, 2, 3)
+		s.passRetentions(all)
+		s.requireNoError(joinCollection())
+		s.runFor(20 * time.Second)
+		s.requireTrue(s.getStatus(ledger.ClusterID{Company: 4}.Orderer(0), orders).Height == joinHeight, "d has got blocks")
+		s.closeAlone(4, orders)
+		s.requireNoError(s.GetOperator(4).ReissueProfiles())
+		s.readIncrementCount(4, orders)
+	})
 }
