@@ -17,6 +17,7 @@ import (
 func newImportCommand() *cobra.Command {
 	var command *cobra.Command
 	var specPath string
+	var isRepair bool
 	var files importer.Files
 	const summary = "Load CSV or JSON Lines files as the records with which a new collection starts"
 	command = newDirectoryCommand("import COLLECTION FILE...", summary, func(directory *company.Directory) (string, error) {
@@ -27,7 +28,11 @@ func newImportCommand() *cobra.Command {
 		if err := errors.Join(replaceCollections(directory, specPath), err); err != nil {
 			return "", err
 		}
-		recordCount, digest, err := directory.ImportRecords(command.Context(), collection, files.GetSource(), progress)
+		importRecords, nextStep := directory.ImportRecords, "cordon collection propose"
+		if isRepair {
+			importRecords, nextStep = directory.RepairImport, `"Supplying imported records" in docs/internals/repair.md`
+		}
+		recordCount, digest, err := importRecords(command.Context(), collection, files.GetSource(), progress)
 		progress.display.Finish()
 		if duplicate, isDuplicate := errors.AsType[*records.DuplicateKeyError](err); isDuplicate {
 			err = files.LocateDuplicate(duplicate.Key)
@@ -38,11 +43,12 @@ func newImportCommand() *cobra.Command {
 		for _, line := range files.DescribeSkippedRows() {
 			command.PrintErrln(line)
 		}
-		return fmt.Sprintf("Imported %d records with the digest %s. Next: cordon collection propose", recordCount, digest), nil
+		return fmt.Sprintf("Imported %d records with the digest %s. Next: %s", recordCount, digest, nextStep), nil
 	})
 	command.Args = cobra.MinimumNArgs(2)
 	command.Example = "  cordon import maker+supplier lots.csv --dir company --config consortium.yaml --key 'Lot number' --prefix lot/"
 	command.Flags().StringVar(&specPath, "config", "", "consortium `file` that has the new collection")
+	command.Flags().BoolVar(&isRepair, "repair", false, "supply the records with which an existing collection started, for executors that have lost them")
 	addInputFlags(command, &files.Options)
 	return command
 }

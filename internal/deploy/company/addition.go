@@ -302,7 +302,7 @@ func (d *Directory) importExports(options JoinOptions, roots []ledger.Hash) erro
 		exportedRoots = append(exportedRoots, root)
 	}
 	if len(roots) == 0 {
-		roots = exportedRoots // See acceptsGenesisRoots.
+		roots = exportedRoots // See lacksGenesisRoots.
 	}
 	return durable.ReplaceDirectory(d.getRecordsPath(options.Collection), func(stagingPath string) error {
 		for shard, root := range roots {

@@ -25,8 +25,24 @@ func (d *Directory) getRecordsPath(collection string) string {
 
 // ImportRecords makes the records of source, in place of an earlier import, those with which a
 // collection starts. It returns their number and their digest, which Sign compares among the members.
-// After Sign it accepts only the signed records, which repairs a damaged import.
+// After Sign it accepts only the signed records, which repairs a damaged import. If the directory lacks their roots, it accepts none.
 func (d *Directory) ImportRecords(ctx context.Context, collection string, source genesis.Source, progress genesis.Progress) (recordCount uint64, digest string, err error) {
+	if state := d.state.Collections[collection]; state != nil && state.lacksGenesisRoots() {
+		return 0, "", fmt.Errorf("collection %q already exists, so an import adds no record to it; import into a new collection, or use \"cordon load\"; "+
+			"to supply the records with which it started to executors that have lost them, add --repair", collection)
+	}
+	return d.buildImport(ctx, collection, source, progress)
+}
+
+// RepairImport is ImportRecords for the records with which a signed collection started. It also works if the directory lacks their roots.
+func (d *Directory) RepairImport(ctx context.Context, collection string, source genesis.Source, progress genesis.Progress) (recordCount uint64, digest string, err error) {
+	if state := d.state.Collections[collection]; state == nil || state.Agreement.Descriptor == nil {
+		return 0, "", fmt.Errorf("the company has signed no collection %q, so there is no import to repair", collection)
+	}
+	return d.buildImport(ctx, collection, source, progress)
+}
+
+func (d *Directory) buildImport(ctx context.Context, collection string, source genesis.Source, progress genesis.Progress) (recordCount uint64, digest string, err error) {
 	if !slices.ContainsFunc(d.state.Spec.Collections, func(c provision.Collection) bool { return c.Name == collection }) {
 		return 0, "", fmt.Errorf("the company has no collection %q; pass a consortium file that has it as --config", collection)
 	}
@@ -46,8 +62,8 @@ func (d *Directory) ImportRecords(ctx context.Context, collection string, source
 			return errors.New("the files have no records; a collection that starts empty needs no import")
 		}
 		if state != nil && state.acceptsGenesisRoots(roots) {
-			if len(state.Offer.GenesisRoots) == 0 {
-				d.warnings = append(d.warnings, fmt.Sprintf("collection %q already exists, so this adds no record to it; executors accept only the records with which it started, "+
+			if state.lacksGenesisRoots() {
+				d.warnings = append(d.warnings, fmt.Sprintf("this directory cannot verify the records of collection %q; executors accept only those with which it started, "+
 					"and refuse the next update otherwise; to discard the import, delete %s", collection, d.getRecordsPath(collection)))
 			}
 			return nil // A partner may have signed the offer.
@@ -66,10 +82,15 @@ func (d *Directory) ImportRecords(ctx context.Context, collection string, source
 	return recordCount, formatDigest(roots), d.removeUnusedImports(roots)
 }
 
-// acceptsGenesisRoots reports whether roots may be the collection's. RecoverState cannot restore those of a collection
-// that was signed after the backup. Only the executors then verify its records, since that takes the collection's key.
+// lacksGenesisRoots is true in a development directory of v0.4.0, and after RecoverState for a collection that was
+// signed after the backup. Only the executors then verify its records, since that takes the collection's key.
+func (c *collectionState) lacksGenesisRoots() bool {
+	return c.IsAccepted && len(c.Offer.GenesisRoots) == 0
+}
+
+// acceptsGenesisRoots reports whether roots may be the collection's.
 func (c *collectionState) acceptsGenesisRoots(roots []ledger.Hash) bool {
-	return c.IsAccepted && len(c.Offer.GenesisRoots) == 0 || slices.Equal(roots, c.Offer.GenesisRoots)
+	return c.lacksGenesisRoots() || slices.Equal(roots, c.Offer.GenesisRoots)
 }
 
 // listUnusedImports returns the directories of imported records whose collection the consortium file no longer has.

@@ -22,9 +22,19 @@ func (c ceremony) importRecord(companies, collection, value string) error {
 }
 
 func (c ceremony) importRecordInto(d *Directory, collection, value string) error {
-	source := genesis.Source{ReadPart: func(_ int, add func(key, value []byte) error) error { return add([]byte("stock"), []byte(value)) }}
-	_, _, err := d.ImportRecords(c.Context(), collection, source, silentProgress{})
+	_, _, err := d.ImportRecords(c.Context(), collection, newStockSource(value), silentProgress{})
 	return err
+}
+
+func (c ceremony) repairImport(companies, collection, value string) error {
+	return c.runStep(companies, func(d *Directory) error {
+		_, _, err := d.RepairImport(c.Context(), collection, newStockSource(value), silentProgress{})
+		return err
+	})
+}
+
+func newStockSource(value string) genesis.Source {
+	return genesis.Source{ReadPart: func(_ int, add func(key, value []byte) error) error { return add([]byte("stock"), []byte(value)) }}
 }
 
 // findTable returns the first file of records in the artifact that matches pattern.

@@ -69,14 +69,18 @@ func TestRecoveredDirectorySuppliesImportedRecordsAgain(t *testing.T) {
 		})
 		c.requireNoError(c.writeUpdates("recovered"))
 
-		if err := c.importRecord("a", "a+c", "999"); isInBackup {
+		c.requireError(c.importRecord("a", "a+c", "999"), `use "cordon load"`)
+		c.requireNoError(c.writeUpdates("refused"))
+		c.requireNoError(c.applyUpdate("refused", firstExecutor))
+		c.requireError(c.repairImport("a", "absent", "100"), "no import to repair")
+		if err := c.repairImport("a", "a+c", "999"); isInBackup {
 			c.requireError(err, "already signed with the digest")
 		} else {
 			c.requireNoError(err)
 			c.requireNoError(c.writeUpdates("wrong"))
 			c.requireError(c.applyUpdate("wrong", firstExecutor), `not applied: collection "a+c"`)
 		}
-		c.requireNoError(c.importRecord("a", "a+c", "100"))
+		c.requireNoError(c.repairImport("a", "a+c", "100"))
 		c.requireNoError(c.writeUpdates("original"))
 		c.findTable("original/" + firstExecutor + "/genesis-*")
 		c.requireNoError(c.applyUpdate("original", firstExecutor))
