@@ -46,7 +46,7 @@ type RunOptions struct {
 
 // Run offers w, which is already scaled, to the running deployment that Prepare
 // created for it. It writes the history and returns its summary, and does not check it.
-// If a receipt failed verification, it returns the summary and also an error.
+// If a receipt failed verification, or the deployment stopped answering, it returns the summary and also an error.
 func Run(ctx context.Context, w *workload.Workload, options RunOptions) (*report.Summary, error) {
 	if options.ProgressOutput == nil {
 		options.ProgressOutput = io.Discard
@@ -59,7 +59,8 @@ func Run(ctx context.Context, w *workload.Workload, options RunOptions) (*report
 	if err != nil {
 		return nil, err
 	}
-	resources, err := recordHistory(ctx, w, deployment, clients, options)
+	var silence silenceDetector
+	resources, err := recordHistory(ctx, w, deployment, clients, &silence, options)
 	if err := errors.Join(err, clients.Close()); err != nil {
 		return nil, err
 	}
@@ -72,7 +73,25 @@ func Run(ctx context.Context, w *workload.Workload, options RunOptions) (*report
 		return summary, fmt.Errorf("%d receipts failed verification, so an orderer is faulty; they were discarded and %s is complete "+
 			"(--allow-invalid-receipts accepts this)", count, options.HistoryPath)
 	}
+	if silence.duration > cmp.Or(options.DrainTimeout, load.DefaultDrainTimeout)/2 {
+		return summary, fmt.Errorf("the deployment has stopped answering: no receipt arrived in the last %s of the run, and %s has the open transactions as unknown",
+			silence.duration.Round(time.Second), options.HistoryPath)
+	}
 	return summary, nil
+}
+
+// silenceDetector measures how long transactions have been open while none got a receipt.
+type silenceDetector struct {
+	receiptCount int
+	startTime    time.Time
+	duration     time.Duration
+}
+
+func (s *silenceDetector) recordProgress(progress load.Progress) {
+	if progress.ReceiptCount > s.receiptCount || progress.OpenCount+progress.UnknownCount == 0 || s.startTime.IsZero() {
+		s.receiptCount, s.startTime = progress.ReceiptCount, time.Now()
+	}
+	s.duration = time.Since(s.startTime)
 }
 
 // openDeployment makes the checks that need no running node.
@@ -101,7 +120,8 @@ func openDeployment(w *workload.Workload, options RunOptions) (*local.Deployment
 	return deployment, cmp.Or(err, scheduleErr, partitionErr)
 }
 
-func recordHistory(ctx context.Context, w *workload.Workload, deployment *local.Deployment, clients *Clients, options RunOptions) (_ *resourceLog, err error) {
+func recordHistory(ctx context.Context, w *workload.Workload, deployment *local.Deployment, clients *Clients, silence *silenceDetector, options RunOptions,
+) (_ *resourceLog, err error) {
 	if err := clients.waitUntilReady(ctx, w, deployment, options.ProgressOutput); err != nil {
 		return nil, err
 	}
@@ -136,6 +156,7 @@ func recordHistory(ctx context.Context, w *workload.Workload, deployment *local.
 		ExchangePages:   clients.newExchange(w, options.Part, options.StartTime),
 		OnProgress: func(progress load.Progress) {
 			resources.recordProgress(progress)
+			silence.recordProgress(progress)
 			display.showProgress(progress)
 			if options.OnProgress != nil {
 				options.OnProgress(progress)
