@@ -125,6 +125,10 @@ func (s *sample) addUsage() error {
 	own, ownErr := process.Stat()
 	machine, machineErr := files.Stat()
 	disk, diskErr := process.IO()
+	protocols, protocolsErr := process.Snmp()
+	if protocols.OutSegs != nil {
+		s.counters["TCP segments/s sent"] = *protocols.OutSegs
+	}
 	total := machine.CPUTotal
 	s.counters["cores, process"] = own.CPUTime()
 	s.counters["cores, machine"] = total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ
@@ -133,7 +137,7 @@ func (s *sample) addUsage() error {
 	s.counters["cores, process user"] = float64(own.UTime) / clockTicksPerSecond
 	s.counters["disk MB/s written"] = float64(disk.WriteBytes) / 1e6
 	s.gauges["core count"], s.gauges["resident MiB"] = float64(len(machine.CPU)), float64(own.ResidentMemory()>>20)
-	return errors.Join(ownErr, machineErr, diskErr)
+	return errors.Join(ownErr, machineErr, diskErr, protocolsErr)
 }
 
 func requestJSON(client *http.Client, method, path string, answer any) error {

@@ -113,6 +113,9 @@ class Machine:
                                   "--start-at", str(self.arguments.start_at), "--listen", f"{self.arguments.address}:{PROBE_PORT}", "--probe", f"{probed_address}:{PROBE_PORT}"],
                                  stdout=subprocess.PIPE, check=False).stdout
         self.get_output_path("samples.jsonl.gz").write_bytes(gzip.compress(samples))
+        if self.arguments.end_at:
+            self.sleep_until(self.arguments.end_at - self.arguments.start_at)
+            self.kill_process()
 
     def run_generator(self) -> None:
         state_directory, generators = self.arguments.state_directory, self.trial["generators"]
@@ -122,10 +125,11 @@ class Machine:
             self.start_process([sys.executable, "-m", "http.server", "--bind", self.arguments.address, "--directory", served_directory, str(HISTORY_PORT)], "server.log")
         shutil.rmtree(deployment, ignore_errors=True)
         shutil.copytree(self.deployment, deployment)
+        history.unlink(missing_ok=True)
         self.sleep_until(-GENERATOR_LEAD_S)
         subprocess.run([self.cordon, "bench", "run", *self.workload_flags, "--dir", deployment, "--history", history, "--window", "5s",
                         "--part", f"{generators.index(self.arguments.address)}/{len(generators)}", "--part-companies", self.trial["part_companies"],
-                        "--start-at", str(self.arguments.start_at)], check=False)
+                        "--start-at", str(self.arguments.start_at)], check=False, timeout=self.arguments.end_at and self.arguments.end_at - time.time())
         print(f"finished {time.time() - self.arguments.start_at:.0f} s after the start", flush=True)
         history.rename(served_directory / f"{self.arguments.label}.jsonl.zst")
 
@@ -162,6 +166,7 @@ def main() -> None:
     parser.add_argument("trial_directory", type=Path, help="the output of prepare.py")
     parser.add_argument("workload", type=Path, help="an output of write_runs.py")
     parser.add_argument("--start-at", type=int, required=True, help=f"Unix seconds; allow for the preload, and {GENERATOR_LEAD_S} s more")
+    parser.add_argument("--end-at", type=int, help="Unix seconds at which the node or generator is killed, so that it cannot disturb the next run")
     parser.add_argument("--address", required=True, help="this machine's")
     parser.add_argument("--sampler", type=Path, required=True, help="the program experiments/sampler")
     parser.add_argument("--state-directory", type=Path, required=True, help="the same for all runs")

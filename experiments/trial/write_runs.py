@@ -29,15 +29,16 @@ def list_runs() -> dict[str, list[Phase]]:
     mix = get_mix("pinegate")
     writes_to_all = [entry for entry in mix if entry["collections"] == ["all"]]
     start = [Phase("idle", 5, 90, mix), Phase("gap-warmup", 5, 10_000, mix), Phase("gap-settle", 15, 40_000, mix)]
+    faults = [*start, *(Phase(name, 15, 40_000, mix) for name in ("peak", "killed", "return"))]
     return {
+        "faults": faults,
         "targets": [
-            *start, Phase("peak", 15, 40_000, mix), Phase("traced", 4, 40_000, mix), Phase("killed", 15, 40_000, mix),
-            Phase("return", 15, 40_000, mix), Phase("dependency-reads", 10, 40_000, get_mix("dependency-reads")),
-            Phase("gap-reads", 5, 10_000, mix), Phase("high-rate", 12, 200_000, mix), Phase("gap-high-rate", 5, 10_000, mix),
-            Phase("only-all", 10, 50_000, writes_to_all),
+            *faults, Phase("dependency-reads", 10, 40_000, get_mix("dependency-reads")), Phase("only-all", 10, 50_000, writes_to_all),
+            Phase("gap-only-all", 3, 40_000, mix), Phase("high-rate", 12, 200_000, mix),
         ],
         "wide": [
-            *start, Phase("profiled", 8, 40_000, mix),
+            *start, Phase("gap-reserve", 30, 40_000, mix), Phase("steady", 15, 40_000, mix),
+            Phase("traced", 4, 40_000, mix), Phase("profiled", 8, 40_000, mix),
             *(Phase(name, 10, 40_000, get_mix("hot-records", name)) for name in ("uniform", "zipf", "hotspot")),
             Phase("wide-transactions", 15, 40_000, get_mix("wide-transactions")),
         ],
