@@ -19,6 +19,8 @@ type Lanes interface {
 	NewLaneView(uncommitted []*Block) LaneView
 	// RequestLaneStatus asks the cluster of shard which blocks it has stored. The answers advance the replica.
 	RequestLaneStatus(shard int)
+	// RequestLaneFetch asks the cluster of shard to fetch and report batches of the block at height.
+	RequestLaneFetch(shard int, height uint64, digests []ledger.Hash)
 	// CanLaneReport reports whether it is worth waiting for that cluster's reports for the block at height.
 	CanLaneReport(shard int, height uint64) bool
 	// NoteFetchedBatches takes batches of a recent block that neither a relay nor a lane has supplied.
@@ -46,6 +48,7 @@ type assembly struct {
 
 func (r *Replica) newAssembly(header *ledger.Header, content ledger.PartialBlock, supplier ledger.NodeID) *assembly {
 	a := &assembly{header: header, content: content, assemblyFetch: assemblyFetch{supplier: supplier, startedAt: r.env.Now()}}
+	a.hasAskedLane = make([]bool, len(content))
 	for _, section := range content {
 		a.summaries = append(a.summaries, make([]*ledger.BatchSummary, len(section.Digests)))
 		for _, batch := range section.Batches {

@@ -13,8 +13,8 @@ import (
 	"pinegate.example/cordon/internal/timing"
 )
 
-// A voter fetches the bodies that its company's lanes have not reported in time. It then holds them itself, and sends them to its
-// followers with the block. No block therefore depends on a cluster that is stopped, lags or was omitted by an origin.
+// A voter that lacks reports first asks the lane to fetch those batches, which bypasses a slow relay. If that does not help in time, it fetches
+// the bodies itself, and sends them to its followers with the block. No block therefore depends on a cluster that is stopped or lags.
 
 const (
 	// A slow lane would only be slowed further by a fetch. No quorum waits for the reports for a certified block, so they get more time.
@@ -24,6 +24,8 @@ const (
 	statusTimeout = 2 * fetchDelay
 	// After assemblyTimeout, a voter also fetches a certified block itself again.
 	assemblyTimeout = time.Second
+	// Each orderer of a cluster fetches its own copy of up to maxPromptFetchBytes of a section. A cluster fetches more only once, which takes longer.
+	maxPromptFetchBytes = 256 << 10
 )
 
 // assemblyFetch is the part of an assembly that fetches its missing bodies.
@@ -37,6 +39,8 @@ type assemblyFetch struct {
 	// isRequested has the digests of the demands. Those of a proposal have fewer sources, so isCertified resets it.
 	isRequested map[ledger.Hash]bool
 	isCertified bool
+	// hasAskedLane is by section.
+	hasAskedLane []bool
 	// hasTimedOut means that every batch that was missing at the last poll is requested. isUsed is a mark of scheduleAssemblyFetch.
 	hasTimedOut, isUsed bool
 }
@@ -123,7 +127,7 @@ func (r *Replica) fetchAssembly(a *assembly, isCertified bool, bodyTimeout, repo
 		timeout := bodyTimeout
 		if r.isLaneSection(section) {
 			if hasElapsed(min(bodyTimeout, fetchDelay)) {
-				r.Lanes.RequestLaneStatus(section)
+				r.askLane(a, section, missing)
 			}
 			if r.Lanes.CanLaneReport(section, a.header.Height) {
 				timeout = reportTimeout
@@ -135,11 +139,33 @@ func (r *Replica) fetchAssembly(a *assembly, isCertified bool, bodyTimeout, repo
 	}
 }
 
+func (a *assembly) estimateBytes(section, batchCount int) int {
+	return int(a.header.Sections[section].ByteCount) / len(a.content[section].Digests) * batchCount
+}
+
+// isPromptFetch reports whether the missing batches of section are few, and in a block whose proposal has arrived.
+func (r *Replica) isPromptFetch(a *assembly, section int, missing []ledger.Hash) bool {
+	e := r.findEntry(a.header.Hash[:])
+	return e != nil && e.proposal != nil && a.estimateBytes(section, len(missing)) <= maxPromptFetchBytes
+}
+
+func (r *Replica) askLane(a *assembly, section int, missing []ledger.Hash) {
+	r.Lanes.RequestLaneStatus(section)
+	if a.hasAskedLane[section] || !r.isPromptFetch(a, section, missing) {
+		return
+	}
+	a.hasAskedLane[section] = true
+	r.Lanes.RequestLaneFetch(section, a.header.Height, missing)
+	if !a.isCertified {
+		r.sendBatchRequest(missing, make([]*ledger.Batch, len(missing)), a.supplier)
+	}
+}
+
 func (r *Replica) requestSection(a *assembly, section int, missing []ledger.Hash) {
 	height, finalizedHeight := a.header.Height, r.finalization.GetHeight()
 	e, isRecent := r.findEntry(a.header.Hash[:]), height+peers.MaxLiveBlocks >= finalizedHeight
 	request := bodies.Request{
-		Digests: missing, ByteCount: int(a.header.Sections[section].ByteCount) / len(a.content[section].Digests) * len(missing),
+		Digests: missing, ByteCount: a.estimateBytes(section, len(missing)),
 		FindBatch: func(index int) *ledger.Batch { return r.application.FindUncheckedBatch(missing[index]) },
 		Height:    height, IsFinal: a.isCertified && height <= finalizedHeight, Sources: r.listSectionSources(a, section),
 		Priority: fetch.SelectPriority(r.committed.Height, finalizedHeight), IsShared: true,
@@ -152,6 +178,9 @@ func (r *Replica) requestSection(a *assembly, section int, missing []ledger.Hash
 			r.Advance()
 		},
 		HandleFailure: a.handleFailure,
+	}
+	if !r.isLaneSection(section) && r.isPromptFetch(a, section, missing) {
+		request.IsShared, request.PreferredSource = false, SelectBodySource(r.Directory.Parameters, r.Self, section, a.supplier)
 	}
 	demand := r.Bodies.OpenDemand(request)
 	a.demands = append(a.demands, demand)
@@ -172,6 +201,16 @@ func (r *Replica) listSectionSources(a *assembly, section int) []ledger.NodeID {
 		voters = append(voters, r.listBlockSources()...)
 	}
 	return ListBodySources(r.Directory.Parameters, r.Self, section, voters)
+}
+
+// SelectBodySource returns the orderer, other than self, that self asks first for bodies of section which voter holds.
+// The orderers of a cluster ask different ones.
+func SelectBodySource(parameters ledger.Parameters, self ledger.NodeID, section int, voter ledger.NodeID) ledger.NodeID {
+	holders := ledger.ClusterID{Company: voter.Cluster().Company, Shard: section}
+	if section == parameters.ShardCount || holders == self.Cluster() {
+		return voter
+	}
+	return holders.Orderer(self.Index())
 }
 
 // ListBodySources returns the orderers, other than self, that have the bodies of section if one of voters holds them.

@@ -161,7 +161,7 @@ func TestOnlyAnHonestNoticeRotatesRelay(t *testing.T) {
 		expectedOffset int
 	}{{0, 0, 0}, {0, time.Second, 0}, {1, time.Minute, 0}, {2, time.Minute, 1}, {0, time.Minute, 1}, {1, time.Minute, 1}} {
 		router.NoteMissedBatch(lane.Orderer(test.index), parameters.OrdererFaults, startTime.Add(test.elapsed))
-		if offset := router.GetRelayOffset(lane.Company); offset != test.expectedOffset {
+		if offset := router.GetRelayOffset(lane); offset != test.expectedOffset {
 			t.Errorf("after notice %d the offset is %d, expected %d", step, offset, test.expectedOffset)
 		}
 	}

@@ -20,7 +20,7 @@ const (
 	// Notices of missed batches add up for noticeLifetime. The notices within rotationPeriod of a rotation concern the previous relay.
 	noticeLifetime = 2 * time.Second
 	rotationPeriod = 500 * time.Millisecond
-	// MissNoticePeriod is the least time between a voter's notices to one origin.
+	// MissNoticePeriod is the least time between an orderer's notices to one origin.
 	MissNoticePeriod = rotationPeriod / 2
 
 	// After an origin's batch has delayed a block, the leader itself sends that origin's batches. An honest origin soon replaces
@@ -29,11 +29,11 @@ const (
 	maxDistrustPeriod = time.Minute
 )
 
-// relayState is an origin's choice of a relay in one member.
+// relayState is an origin's choice of a relay in one cluster.
 type relayState struct {
 	offset    int
 	rotatedAt time.Time
-	// notifiers has a bit for the index of each voter that has sent a notice since countedSince.
+	// notifiers has a bit for the index of each orderer that has sent a notice since countedSince.
 	notifiers    uint32
 	countedSince time.Time
 }
@@ -54,7 +54,7 @@ type Router struct {
 	// trafficBytes covers the delivered blocks whose timestamps follow countedSince.
 	trafficBytes uint64
 	countedSince time.Time
-	relays       map[ledger.CompanyID]relayState
+	relays       map[ledger.ClusterID]relayState
 	delays       map[ledger.NodeID]delayState
 }
 
@@ -78,27 +78,26 @@ func (r *Router) NoteDelivered(header *ledger.Header, voterCount, busyBytesPerSe
 // IsBusy reports whether small batches travel in the lane too. The route through the leader is shorter, but does not scale.
 func (r *Router) IsBusy() bool { return r.isBusy }
 
-// NoteMissedBatch takes a voter's notice that it had to fetch a batch of this origin. The notices of f+1 voters replace the relay in their member.
-func (r *Router) NoteMissedBatch(voter ledger.NodeID, faultBound int, now time.Time) {
-	company := voter.Cluster().Company
-	state := r.relays[company]
+// NoteMissedBatch takes an orderer's notice that it had to fetch a batch of this origin. The notices of f+1 orderers replace the relay in their cluster.
+func (r *Router) NoteMissedBatch(notifier ledger.NodeID, faultBound int, now time.Time) {
+	state := r.relays[notifier.Cluster()]
 	if timing.GetRemaining(rotationPeriod, state.rotatedAt, now) > 0 {
 		return
 	}
 	if timing.GetRemaining(noticeLifetime, state.countedSince, now) == 0 {
 		state.notifiers, state.countedSince = 0, now
 	}
-	if state.notifiers |= 1 << voter.Index(); bits.OnesCount32(state.notifiers) > faultBound {
+	if state.notifiers |= 1 << notifier.Index(); bits.OnesCount32(state.notifiers) > faultBound {
 		state = relayState{offset: state.offset + 1, rotatedAt: now}
 	}
 	if r.relays == nil {
-		r.relays = map[ledger.CompanyID]relayState{}
+		r.relays = map[ledger.ClusterID]relayState{}
 	}
-	r.relays[company] = state
+	r.relays[notifier.Cluster()] = state
 }
 
-// GetRelayOffset returns how many orderers after the one with the origin's index the preferred relay in company is.
-func (r *Router) GetRelayOffset(company ledger.CompanyID) int { return r.relays[company].offset }
+// GetRelayOffset returns how many orderers after the one with the origin's index the preferred relay in cluster is.
+func (r *Router) GetRelayOffset(cluster ledger.ClusterID) int { return r.relays[cluster].offset }
 
 // NoteDelayedBlock takes, at the leader, the origin of a proposed batch that no quorum held in time.
 func (r *Router) NoteDelayedBlock(origin ledger.NodeID, now time.Time) {

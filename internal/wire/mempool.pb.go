@@ -736,6 +736,7 @@ type LaneMessage struct {
 	//	*LaneMessage_StatusRequest
 	//	*LaneMessage_Status
 	//	*LaneMessage_MissedBatch
+	//	*LaneMessage_FetchRequest
 	Body          isLaneMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -814,6 +815,15 @@ func (x *LaneMessage) GetMissedBatch() bool {
 	return false
 }
 
+func (x *LaneMessage) GetFetchRequest() *LaneFetchRequest {
+	if x != nil {
+		if x, ok := x.Body.(*LaneMessage_FetchRequest); ok {
+			return x.FetchRequest
+		}
+	}
+	return nil
+}
+
 type isLaneMessage_Body interface {
 	isLaneMessage_Body()
 }
@@ -833,8 +843,13 @@ type LaneMessage_Status struct {
 }
 
 type LaneMessage_MissedBatch struct {
-	// From a voter to an origin of another cluster: the voter had to fetch one of that origin's batches.
+	// To an origin of another cluster: its relay in the sender's cluster has not supplied one of its batches in time.
 	MissedBatch bool `protobuf:"varint,4,opt,name=missed_batch,json=missedBatch,proto3,oneof"`
+}
+
+type LaneMessage_FetchRequest struct {
+	// From a voter to its company's cluster of a shard.
+	FetchRequest *LaneFetchRequest `protobuf:"bytes,5,opt,name=fetch_request,json=fetchRequest,proto3,oneof"`
 }
 
 func (*LaneMessage_Report) isLaneMessage_Body() {}
@@ -844,6 +859,62 @@ func (*LaneMessage_StatusRequest) isLaneMessage_Body() {}
 func (*LaneMessage_Status) isLaneMessage_Body() {}
 
 func (*LaneMessage_MissedBatch) isLaneMessage_Body() {}
+
+func (*LaneMessage_FetchRequest) isLaneMessage_Body() {}
+
+// LaneFetchRequest names the batches of a recent block for which the sender lacks the reports of the receiver's cluster.
+type LaneFetchRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// Concatenated digests.
+	Digests       []byte `protobuf:"bytes,2,opt,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LaneFetchRequest) Reset() {
+	*x = LaneFetchRequest{}
+	mi := &file_cordon_v1_mempool_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LaneFetchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LaneFetchRequest) ProtoMessage() {}
+
+func (x *LaneFetchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_mempool_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LaneFetchRequest.ProtoReflect.Descriptor instead.
+func (*LaneFetchRequest) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_mempool_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LaneFetchRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *LaneFetchRequest) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
 
 // LaneReport states that the sender has synced batches of its shard, and has verified them unless it is exempt.
 type LaneReport struct {
@@ -860,7 +931,7 @@ type LaneReport struct {
 
 func (x *LaneReport) Reset() {
 	*x = LaneReport{}
-	mi := &file_cordon_v1_mempool_proto_msgTypes[10]
+	mi := &file_cordon_v1_mempool_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +943,7 @@ func (x *LaneReport) String() string {
 func (*LaneReport) ProtoMessage() {}
 
 func (x *LaneReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_mempool_proto_msgTypes[10]
+	mi := &file_cordon_v1_mempool_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +956,7 @@ func (x *LaneReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneReport.ProtoReflect.Descriptor instead.
 func (*LaneReport) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_mempool_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_mempool_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LaneReport) GetSummaries() [][]byte {
@@ -922,7 +993,7 @@ type LaneStatus struct {
 
 func (x *LaneStatus) Reset() {
 	*x = LaneStatus{}
-	mi := &file_cordon_v1_mempool_proto_msgTypes[11]
+	mi := &file_cordon_v1_mempool_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1005,7 @@ func (x *LaneStatus) String() string {
 func (*LaneStatus) ProtoMessage() {}
 
 func (x *LaneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_mempool_proto_msgTypes[11]
+	mi := &file_cordon_v1_mempool_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1018,7 @@ func (x *LaneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneStatus.ProtoReflect.Descriptor instead.
 func (*LaneStatus) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_mempool_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_mempool_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LaneStatus) GetStoredHeight() uint64 {
@@ -1020,13 +1091,17 @@ const file_cordon_v1_mempool_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x18\n" +
 	"\abatches\x18\x02 \x03(\fR\abatches\x12%\n" +
 	"\x0eremote_digests\x18\x04 \x03(\fR\rremoteDigests\x126\n" +
-	"\tlocations\x18\x05 \x03(\v2\x18.cordon.v1.BatchLocationR\tlocations\"\xc5\x01\n" +
+	"\tlocations\x18\x05 \x03(\v2\x18.cordon.v1.BatchLocationR\tlocations\"\x89\x02\n" +
 	"\vLaneMessage\x12/\n" +
 	"\x06report\x18\x01 \x01(\v2\x15.cordon.v1.LaneReportH\x00R\x06report\x12'\n" +
 	"\x0estatus_request\x18\x02 \x01(\bH\x00R\rstatusRequest\x12/\n" +
 	"\x06status\x18\x03 \x01(\v2\x15.cordon.v1.LaneStatusH\x00R\x06status\x12#\n" +
-	"\fmissed_batch\x18\x04 \x01(\bH\x00R\vmissedBatchB\x06\n" +
-	"\x04body\"k\n" +
+	"\fmissed_batch\x18\x04 \x01(\bH\x00R\vmissedBatch\x12B\n" +
+	"\rfetch_request\x18\x05 \x01(\v2\x1b.cordon.v1.LaneFetchRequestH\x00R\ffetchRequestB\x06\n" +
+	"\x04body\"D\n" +
+	"\x10LaneFetchRequest\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
+	"\adigests\x18\x02 \x01(\fR\adigests\"k\n" +
 	"\n" +
 	"LaneReport\x12\x1c\n" +
 	"\tsummaries\x18\x01 \x03(\fR\tsummaries\x12'\n" +
@@ -1055,7 +1130,7 @@ func file_cordon_v1_mempool_proto_rawDescGZIP() []byte {
 }
 
 var file_cordon_v1_mempool_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cordon_v1_mempool_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_cordon_v1_mempool_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_cordon_v1_mempool_proto_goTypes = []any{
 	(Fanout)(0),              // 0: cordon.v1.Fanout
 	(*Batches)(nil),          // 1: cordon.v1.Batches
@@ -1068,25 +1143,27 @@ var file_cordon_v1_mempool_proto_goTypes = []any{
 	(*BatchLocation)(nil),    // 8: cordon.v1.BatchLocation
 	(*StoredBlock)(nil),      // 9: cordon.v1.StoredBlock
 	(*LaneMessage)(nil),      // 10: cordon.v1.LaneMessage
-	(*LaneReport)(nil),       // 11: cordon.v1.LaneReport
-	(*LaneStatus)(nil),       // 12: cordon.v1.LaneStatus
-	(*MinimumPosition)(nil),  // 13: cordon.v1.MinimumPosition
-	(*Signature)(nil),        // 14: cordon.v1.Signature
+	(*LaneFetchRequest)(nil), // 11: cordon.v1.LaneFetchRequest
+	(*LaneReport)(nil),       // 12: cordon.v1.LaneReport
+	(*LaneStatus)(nil),       // 13: cordon.v1.LaneStatus
+	(*MinimumPosition)(nil),  // 14: cordon.v1.MinimumPosition
+	(*Signature)(nil),        // 15: cordon.v1.Signature
 }
 var file_cordon_v1_mempool_proto_depIdxs = []int32{
 	0,  // 0: cordon.v1.Batches.fanout:type_name -> cordon.v1.Fanout
 	3,  // 1: cordon.v1.BatchFetch.blocks:type_name -> cordon.v1.BlockDigests
-	13, // 2: cordon.v1.BatchSummary.minimums:type_name -> cordon.v1.MinimumPosition
-	14, // 3: cordon.v1.AvailabilityVote.signature:type_name -> cordon.v1.Signature
+	14, // 2: cordon.v1.BatchSummary.minimums:type_name -> cordon.v1.MinimumPosition
+	15, // 3: cordon.v1.AvailabilityVote.signature:type_name -> cordon.v1.Signature
 	6,  // 4: cordon.v1.Availability.votes:type_name -> cordon.v1.AvailabilityVote
 	8,  // 5: cordon.v1.StoredBlock.locations:type_name -> cordon.v1.BatchLocation
-	11, // 6: cordon.v1.LaneMessage.report:type_name -> cordon.v1.LaneReport
-	12, // 7: cordon.v1.LaneMessage.status:type_name -> cordon.v1.LaneStatus
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 6: cordon.v1.LaneMessage.report:type_name -> cordon.v1.LaneReport
+	13, // 7: cordon.v1.LaneMessage.status:type_name -> cordon.v1.LaneStatus
+	11, // 8: cordon.v1.LaneMessage.fetch_request:type_name -> cordon.v1.LaneFetchRequest
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_mempool_proto_init() }
@@ -1100,6 +1177,7 @@ func file_cordon_v1_mempool_proto_init() {
 		(*LaneMessage_StatusRequest)(nil),
 		(*LaneMessage_Status)(nil),
 		(*LaneMessage_MissedBatch)(nil),
+		(*LaneMessage_FetchRequest)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1107,7 +1185,7 @@ func file_cordon_v1_mempool_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_mempool_proto_rawDesc), len(file_cordon_v1_mempool_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,9 +17,7 @@ import (
 func (m *Mempool) handleLaneMessage(from ledger.NodeID, message *wire.LaneMessage) error {
 	own, sender := m.Self.Cluster(), from.Cluster()
 	if message.GetMissedBatch() {
-		if _, isVoter := m.log.GetCommittee().FindSeat(from); isVoter {
-			m.router.NoteMissedBatch(from, m.Directory.OrdererFaults, m.env.Now())
-		}
+		m.router.NoteMissedBatch(from, m.Directory.OrdererFaults, m.env.Now())
 		return nil
 	}
 	if !m.isShared() || sender.Company != own.Company || sender == own {
@@ -28,6 +26,8 @@ func (m *Mempool) handleLaneMessage(from ledger.NodeID, message *wire.LaneMessag
 	switch body := message.GetBody().(type) {
 	case *wire.LaneMessage_Report:
 		return m.addReport(from, body.Report)
+	case *wire.LaneMessage_FetchRequest:
+		return m.laneFetcher.handleRequest(from, body.FetchRequest)
 	case *wire.LaneMessage_StatusRequest:
 		m.laneStore.answerStatusRequest(from)
 	case *wire.LaneMessage_Status:
@@ -173,11 +173,15 @@ func (m *Mempool) CanLaneReport(shard int, height uint64) bool {
 	return m.statuses.CanReport(shard, height, m.env.IsLinkDown, m.env.Now())
 }
 
-// NoteFetchedBatches implements consensus.Lanes. It tells the origins, whose relay in this company may be at fault.
-func (m *Mempool) NoteFetchedBatches(batches []*ledger.Batch) {
-	now := m.env.Now()
+// NoteFetchedBatches implements consensus.Lanes.
+func (m *Mempool) NoteFetchedBatches(batches []*ledger.Batch) { m.noteMissedBatches(batches) }
+
+// noteMissedBatches tells the origins of those batches that a relay of this cluster should have supplied.
+func (m *member) noteMissedBatches(batches []*ledger.Batch) {
+	own, now := m.Self.Cluster(), m.env.Now()
 	for _, batch := range batches {
-		if origin := batch.Origin; origin.Cluster() != m.Self.Cluster() && timing.GetRemaining(lanes.MissNoticePeriod, m.notifiedAt[origin], now) == 0 {
+		origin, isExpected := batch.Origin, batch.Section == own.Shard || batch.Section == m.Directory.ShardCount
+		if isExpected && origin.Cluster() != own && timing.GetRemaining(lanes.MissNoticePeriod, m.notifiedAt[origin], now) == 0 {
 			m.notifiedAt[origin] = now
 			m.sendLaneMessage(&wire.LaneMessage{Body: &wire.LaneMessage_MissedBatch{MissedBatch: true}}, origin)
 		}

@@ -28,14 +28,29 @@ func newLaneStore(p *shardPool) *laneStore {
 	return s
 }
 
-// addOffer takes a batch of this shard from its origin, or from a relay of this cluster if the origin is another member's. After a
-// restart this orderer offers the stored batches in its own name as verified, so no peer may supply one of those.
+// addOffer takes batches of this shard from their origin, or from a relay of this cluster.
 func (s *laneStore) addOffer(received offer) {
+	isFromPeer := received.sender.Cluster() == s.Self.Cluster()
+	added := s.storeBatches(received, isFromPeer && received.fanout == wire.Fanout_FANOUT_FROM_RELAY)
+	if received.fanout == wire.Fanout_FANOUT_TO_RELAY && !isFromPeer {
+		s.relayBatches(added, received)
+	}
+}
+
+// addFetchedBatches passes the new ones on, since the fetch of a peer may be slower.
+func (s *laneStore) addFetchedBatches(batches []*ledger.Batch) {
+	received := offer{sender: fetchedSender, batches: batches, isInLane: true}
+	s.relayBatches(s.storeBatches(received, true), received)
+}
+
+// storeBatches returns the batches that were new. After a restart this orderer offers the
+// stored batches in its own name as verified, so no peer may supply one of those.
+func (s *laneStore) storeBatches(received offer, isRelayed bool) (added []*ledger.Batch) {
 	own, ancestors := s.Self.Cluster(), s.getCommittedChain()
-	isRelayed := received.sender.Cluster() == own && received.fanout == wire.Fanout_FANOUT_FROM_RELAY
-	var added, unverified []*ledger.Batch
+	var unverified []*ledger.Batch
 	for _, batch := range received.batches {
-		isFromSource := batch.Origin == received.sender && !isRelayed || isRelayed && batch.Origin.Cluster() != own
+		isFromSource := batch.Origin == received.sender && !isRelayed || isRelayed && batch.Origin.Cluster() != own ||
+			received.sender == fetchedSender && batch.Origin != s.Self
 		if !isFromSource || batch.Section != own.Shard || !ancestors.tip.HasMember(batch.Origin.Cluster().Company) {
 			continue
 		}
@@ -45,10 +60,8 @@ func (s *laneStore) addOffer(received offer) {
 			}
 		}
 	}
-	if received.fanout == wire.Fanout_FANOUT_TO_RELAY && received.sender.Cluster() != own {
-		s.relayBatches(added, received)
-	}
 	s.verification.addBatches(account{received.sender, isRelayed}, unverified)
+	return added
 }
 
 // isReporting is false at a voter, and until a follower has recovered from the loss of its disk or key.

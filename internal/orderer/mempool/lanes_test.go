@@ -204,3 +204,30 @@ func TestRelayCannotMultiplyItsQuotaByTheOrigins(t *testing.T) {
 		t.Errorf("the follower stored %d bytes of the last origin, expected 4 batches", savedBytes)
 	}
 }
+
+// One faulty voter must not make its lane download and store anything.
+func TestFollowerFetchesWhatEnoughVotersRequest(t *testing.T) {
+	v := newTestVoter("all")
+	batches := []*ledger.Batch{v.buildBatch(v.remote, 0), v.buildBatch(ledger.ClusterID{Company: 2, Shard: v.remote.Shard}, 0)}
+	self, otherVoter := batches[0].Origin, v.Self.Cluster().Orderer((v.Self.Index()+1)%v.Directory.OrdererCount())
+	var script simnet.Script
+	v.network.AddHost(self, script.Build)
+	log := &laneFollowerLog{testVoter: v}
+	follower := v.newMempool(script.Env, self, log, mempool.Snapshot{})
+	for _, step := range []struct {
+		requester           ledger.NodeID
+		height              uint64
+		expectedStoredCount int
+	}{
+		{v.Self, 1, 0}, {v.Self, 1, 0}, {otherVoter, 2, 0},
+		{v.Self, 1000, 0}, {otherVoter, 1000, 0},
+		// The batch in the follower's own name is not stored.
+		{otherVoter, 1, 1},
+	} {
+		request := &wire.LaneMessage_FetchRequest{FetchRequest: &wire.LaneFetchRequest{Height: step.height, Digests: ledger.JoinDigests(batches)}}
+		require.NoError(t, follower.HandleMessage(step.requester, &wire.Message{Body: &wire.Message_Lane{Lane: &wire.LaneMessage{Body: request}}}))
+		if follower.Bodies.AddBatches(batches); len(log.syncs) != step.expectedStoredCount {
+			t.Errorf("%+v: the follower has stored %d batches", step, len(log.syncs))
+		}
+	}
+}

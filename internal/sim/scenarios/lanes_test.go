@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -382,4 +383,50 @@ func TestBusyCrossShardBatchesBypassTheLeader(t *testing.T) {
 		s.requireLaneLatency(runCrossLoad(), time.Second)
 		s.restartNodes()
 	}, "a+b+c+d")
+}
+
+// measureDeliveryLag returns the longest time from the first delivery of a block anywhere to that by f+1 orderers of cluster.
+func (s *scenario) measureDeliveryLag(collection *ledger.Collection, cluster ledger.ClusterID) *time.Duration {
+	maxLag, firstTimes, delivererCounts := new(time.Duration), map[uint64]time.Duration{}, map[uint64]int{}
+	s.SendObservers = append(s.SendObservers, func(from, to ledger.NodeID, message *wire.Message) {
+		header, err := s.Parameters.ParseHeader(collection, message.GetDelivery().GetHeader())
+		if err != nil || to.Role() != ledger.RoleFilter {
+			return
+		}
+		firstTimes[header.Height] = cmp.Or(firstTimes[header.Height], s.Network.GetElapsed())
+		if from.Cluster() == cluster {
+			if delivererCounts[header.Height]++; delivererCounts[header.Height] == s.Parameters.OrdererFaults+1 {
+				*maxLag = max(*maxLag, s.Network.GetElapsed()-firstTimes[header.Height])
+			}
+		}
+	})
+	return maxLag
+}
+
+// The quorum does not need the member whose relay pauses. Its lag would make its reads of the collection stale.
+func TestPausedRelayHardlyDelaysItsMember(t *testing.T) {
+	for _, isSeat := range []bool{false, true} {
+		t.Run(fmt.Sprint("seat=", isSeat), func(t *testing.T) {
+			runLaneScenario(t, func(s *scenario, collection *ledger.Collection) {
+				s.startNodes()
+				leader := s.getLeader(collection, 1).Cluster().Company
+				cluster := s.getLaneCluster(collection, s.findOtherMember(collection, leader))
+				if isSeat {
+					cluster.Shard = 1 - cluster.Shard
+				}
+				s.runLaneLoad(collection, time.Second, leader)
+				lag, foreignCount := s.measureDeliveryLag(collection, cluster), s.countForeignBodies(collection)
+				noticeCount := s.countMessages(func(_, _ ledger.NodeID, message *wire.Message) bool { return message.GetLane().GetMissedBatch() })
+				relay := s.GetNode(cluster.Orderer(2)).Host
+				relay.Pause()
+				s.runLaneLoad(collection, time.Second, leader)
+				s.requireTrue(*noticeCount > 0 && *foreignCount == 0, "%d notices of missed batches, and %d bodies for another shard", *noticeCount, *foreignCount)
+				s.requireTrue(*lag < 60*time.Millisecond, "the cluster has lagged by %v, expected under 60ms", *lag)
+				*noticeCount = 0
+				s.runLaneLoad(collection, time.Second, leader)
+				s.requireTrue(*noticeCount == 0, "the origins still use the paused relay")
+				relay.Resume()
+			}, "a+b+c+d")
+		})
+	}
 }
