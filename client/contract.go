@@ -8,6 +8,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -73,6 +75,15 @@ type Contract struct {
 	ReviewedPosition *uint64 `json:"-"`
 	// Proposals are the sources that only some members have approved.
 	Proposals []Proposal `json:"proposals,omitempty"`
+}
+
+// ReadContractSource returns the file with name, followed by the libraries that it loads from files. That is the Source to approve.
+func ReadContractSource(files fs.FS, name string) ([]byte, error) {
+	source, err := fs.ReadFile(files, name)
+	if err != nil {
+		return nil, err
+	}
+	return script.Bundle(name, source, func(library string) ([]byte, error) { return fs.ReadFile(files, path.Join(path.Dir(name), library)) })
 }
 
 // Proposal is a source that is not installed yet. GetContractSource returns it.

@@ -19,25 +19,38 @@ import (
 const (
 	// maxDiscoveryCount bounds the attempts of one call, whose keys may change faster than a round trip, or depend on its position.
 	maxDiscoveryCount = 32
-	// Each miss doubles the limits of a discovery's scans, up to maxWideningCount times.
+	// Each miss doubles the limits of a discovery's scans and its lookahead, up to maxWideningCount times.
 	maxWideningCount = 9
 )
 
 var errTooManyDiscovered = errors.New("the discovered keys do not fit in the transaction")
 
-// queryReader is a script.RecordReader on the queries of one client.
+// queryReader is a script.RecordReader on the queries of one client. It reads each collection at one position, since the
+// records of a sorted set, or of any linked structure, do not fit together otherwise.
 type queryReader struct {
 	ctx   context.Context
 	owner *Client
-	// selectState returns the query for a collection, whose name is empty for the contract's own.
-	selectState func(collection string) Query
+	// ownName is the contract's collection, and via that which orders the queries.
+	ownName, via string
+	// positions is by collection. The first get of a collection adds it.
+	positions map[string]uint64
+}
+
+func (r queryReader) buildQuery(collection string) Query {
+	selection := Query{Collection: cmp.Or(collection, r.ownName), Via: r.via}
+	if position, isKnown := r.positions[selection.Collection]; isKnown {
+		selection.At = &position
+	}
+	return selection
 }
 
 func (r queryReader) GetRecords(collection string, names []string) (entries []script.Entry, _ error) {
-	snapshot, err := r.owner.GetAt(r.ctx, r.selectState(collection), names...)
+	selection := r.buildQuery(collection)
+	snapshot, err := r.owner.GetAt(r.ctx, selection, names...)
 	if err != nil {
 		return nil, err
 	}
+	r.positions[selection.Collection] = snapshot.Position
 	for index, value := range snapshot.Values {
 		entries = append(entries, script.Entry{Name: names[index], Data: value.Data, Exists: value.Exists})
 	}
@@ -45,7 +58,7 @@ func (r queryReader) GetRecords(collection string, names []string) (entries []sc
 }
 
 func (r queryReader) ScanRecords(collection, prefix string, limit int) (entries []script.Entry, _ error) {
-	selection, byteCount := r.selectState(collection), 0
+	selection, byteCount := r.buildQuery(collection), 0
 	selection.Limit = limit
 	for record, err := range r.owner.Scan(r.ctx, selection, prefix) {
 		if err != nil {
@@ -63,11 +76,11 @@ func (r queryReader) ScanRecords(collection, prefix string, limit int) (entries 
 // sendWithDiscovery sends encoding, whose calls permit prefixes and have the versions that snapshot has installed.
 func (r *resolver) sendWithDiscovery(encoding *contract.Transaction, snapshot *contractSnapshot, use keyUse) (result Result) {
 	for missCount := range maxDiscoveryCount {
-		scanFactor := 1 << min(missCount, maxWideningCount)
-		complete, err := r.discoverKeys(encoding, snapshot, scanFactor, missCount > 0)
-		for errors.Is(err, errTooManyDiscovered) && scanFactor > 1 {
-			scanFactor /= 2
-			complete, err = r.discoverKeys(encoding, snapshot, scanFactor, true)
+		wideningFactor := 1 << min(missCount, maxWideningCount)
+		complete, err := r.discoverKeys(encoding, snapshot, wideningFactor, missCount > 0)
+		for errors.Is(err, errTooManyDiscovered) && wideningFactor > 1 {
+			wideningFactor /= 2
+			complete, err = r.discoverKeys(encoding, snapshot, wideningFactor, true)
 		}
 		// Executors answer the static encoding if an earlier attempt has executed, or if they deny the client its keys.
 		if err != nil && r.ctx.Err() == nil {
@@ -94,15 +107,14 @@ func (r *resolver) sendWithDiscovery(encoding *contract.Transaction, snapshot *c
 
 // discoverKeys returns encoding with the keys of its discovery functions. After a miss, and for a call without a working
 // discovery function, it also runs the calls here, and adds the keys that they touch.
-func (r *resolver) discoverKeys(encoding *contract.Transaction, snapshot *contractSnapshot, scanFactor int, hasMissed bool) (*contract.Transaction, error) {
+func (r *resolver) discoverKeys(encoding *contract.Transaction, snapshot *contractSnapshot, wideningFactor int, hasMissed bool) (*contract.Transaction, error) {
 	owner, target := r.call.owner, r.call.target
 	var body wire.Transaction
 	_ = body.UnmarshalVTUnsafe(encoding.Encoded) // contract.Parse has decoded it.
-	cache := evaluation.NewCache(queryReader{r.ctx, owner, func(collection string) Query {
-		return Query{Collection: cmp.Or(collection, target.Name), Via: target.Name}
-	}})
-	cache.ScanFactor = scanFactor
-	var discovered []contract.DiscoveredKey
+	cache := evaluation.NewCache(queryReader{r.ctx, owner, target.Name, target.Name, map[string]uint64{}})
+	cache.WideningFactor = wideningFactor
+	var keys, spareKeys []script.Key
+	stepCount := 0
 	for _, operation := range body.Operations {
 		if put := operation.GetPut(); put != nil {
 			cache.SetRecord("", script.Entry{Name: string(put.Key), Data: put.Value, Exists: true})
@@ -116,16 +128,30 @@ func (r *resolver) discoverKeys(encoding *contract.Transaction, snapshot *contra
 		input := script.Call{Collection: target.Name, Function: call.Function, Arguments: call.Arguments, TimestampNs: time.Now().UnixNano()}
 		input.Caller = owner.describeCaller(target)
 		program := snapshot.findVersion(call.Contract, latestPosition).program.Load()
-		for _, key := range cache.DiscoverKeys(program, call.Contract, input, hasMissed) {
-			collection, err := target.resolveSource(key.Collection)
-			if err != nil {
-				return nil, err
-			}
-			discovered = append(discovered, contract.DiscoveredKey{Collection: collection, Name: key.Name, IsWritten: key.IsWritten})
-		}
+		found := cache.DiscoverKeys(program, call.Contract, input, hasMissed)
+		keys, spareKeys, stepCount = append(keys, found.Keys...), append(spareKeys, found.SpareKeys...), stepCount+found.StepCount
 	}
 	if cache.Err != nil {
 		return nil, fmt.Errorf("discover the keys: %w", cache.Err)
+	}
+	complete, err := target.addDiscoveredKeys(encoding, cache.AddSpareKeys(keys, spareKeys, len(encoding.Keys)))
+	if errors.Is(err, errTooManyDiscovered) && len(spareKeys) > 0 {
+		complete, err = target.addDiscoveredKeys(encoding, keys)
+	}
+	if err == nil && complete != encoding { // Other goroutines may read encoding.
+		complete.EstimatedSteps = stepCount
+	}
+	return complete, err
+}
+
+func (c *collectionState) addDiscoveredKeys(encoding *contract.Transaction, keys []script.Key) (*contract.Transaction, error) {
+	discovered := make([]contract.DiscoveredKey, len(keys))
+	for index, key := range keys {
+		collection, err := c.resolveSource(key.Collection)
+		if err != nil {
+			return nil, err
+		}
+		discovered[index] = contract.DiscoveredKey{Collection: collection, Name: key.Name, IsWritten: key.IsWritten}
 	}
 	complete, err := encoding.AddDiscoveredKeys(discovered)
 	if err == nil {

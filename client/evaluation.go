@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"pinegate.example/cordon/internal/contract/evaluation"
@@ -75,13 +76,9 @@ func (c *Client) Evaluate(ctx context.Context, selection EvaluationQuery, operat
 	call := reader.call
 	call.Position, call.TimestampNs, call.Caller = state.position+1, cmp.Or(selection.Time, time.Now()).UnixNano(), c.describeCaller(run.source, run.target)
 	// Each prefix is also a static key, so state has the position of every collection that a discovered key can be in.
-	cache := evaluation.NewCache(queryReader{ctx, c, func(collection string) Query {
-		position := state.position
-		if collection != "" {
-			position = state.dependencyPositions[collection]
-		}
-		return Query{Collection: cmp.Or(collection, selection.Collection), Via: run.target.Name, At: &position}
-	}})
+	positions := map[string]uint64{selection.Collection: state.position}
+	maps.Copy(positions, state.dependencyPositions)
+	cache := evaluation.NewCache(queryReader{ctx, c, selection.Collection, run.target.Name, positions})
 	if state.hasPrefixes {
 		state.keyFailure = cache.PrefetchDiscovered(state.programs[operation.key], call)
 	}

@@ -22,7 +22,7 @@ the canonical digest, the home shard and the outcome shards come from the encodi
 **Rejected on paper.**
 
 - Executors could name the missing key in the reply. That reply records nothing, so a replayed submission would keep revealing data. The SDK instead runs the call itself after a miss.
-- Discovery only by running the call needs no second function, but takes a round trip for each key, 2,000 for a pallet. It remains the default for calls that follow one or two links.
+- Discovery only by running the call took a round trip for each key, 2,000 for a pallet, until [speculative runs](sorted-sets.md) prefetched them.
 - Putting the keys into the call's own list, and matching retries on the unbound digest, would make every attempt another encoding with its own outcome shards.
 
 ## Review (model-written)

@@ -17,9 +17,6 @@ def pack(ctx, args):
 def ship_keys(args):
     return [write("pallet/" + args["pallet"]), write_under("unit/")]
 
-def ship_discover(records, args):
-    return [write("unit/" + unit) for unit in records.get_json("pallet/" + args["pallet"]) or []]
-
 def ship(ctx, args):
     units = ctx.get_json("pallet/" + args["pallet"]) or refuse("no such pallet")
     for unit in units:

@@ -16,6 +16,7 @@ import (
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/clientjson"
 	"pinegate.example/cordon/internal/contract/script"
+	"pinegate.example/cordon/internal/contract/testrunner"
 )
 
 // ParseCall parses CONTRACT FUNCTION [ARGUMENTS]. If path is set, it holds the arguments.
@@ -68,6 +69,9 @@ func ApproveContract(
 		return errors.New("a source on standard input needs --name")
 	}
 	source, err := readInput(path, stdin, script.MaxSourceBytes)
+	if err == nil {
+		source, err = testrunner.BundleSource(path, source)
+	}
 	if err != nil {
 		return err
 	}

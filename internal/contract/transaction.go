@@ -60,6 +60,8 @@ type Transaction struct {
 	DependencyCredential []byte
 	// NeedsDiscovery is set by a client whose calls permit prefixes. Parse does not set it.
 	NeedsDiscovery bool
+	// EstimatedSteps is set by a client that has run the calls to discover their keys.
+	EstimatedSteps int
 	// HasPurge is set if one of Keys is purged.
 	HasPurge bool
 	// At most one of these is set. The transaction then has no operations, and is not for Execute.

@@ -31,7 +31,7 @@ func (e *exchange) checkBodyHeaders(maxBytes int64) error {
 	case e.request.ContentLength == 0:
 	case e.request.ContentLength > maxBytes:
 		return newBodyTooLargeProblem(maxBytes)
-	case header.Get("Content-Encoding") != "" || strings.HasPrefix(header.Get("Content-Type"), "multipart/"):
+	case header.Get("Content-Encoding") != "" || strings.HasPrefix(header.Get("Content-Type"), "multipart/") && e.request.Pattern != approvalPath:
 		return newProblem(codeInvalidRequest, "the body must be the content itself, without a Content-Encoding or a multipart envelope")
 	}
 	return nil

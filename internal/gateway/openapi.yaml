@@ -409,6 +409,7 @@ paths:
       requestBody:
         required: true
         description: The nonempty Starlark source, at most 128 KiB. Every member must approve the same bytes.
+          A contract that loads libraries may instead be a multipart/form-data body, with the field source and a field for each library, which is named by its path.
         content: {application/octet-stream: {}}
       responses:
         "200":

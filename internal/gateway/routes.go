@@ -55,7 +55,7 @@ var routes = []route{
 	{http.MethodGet, collectionPath + "/contracts/{name}", []string{"digest"}, 0, (*exchange).getContract},
 	{http.MethodDelete, collectionPath + "/contracts/{name}", nil, 0, (*exchange).retireContract},
 	{http.MethodPost, evaluationsPath, []string{"function", "at", "time", "via", "allow_stale"}, script.MaxArgumentBytes, (*exchange).evaluateCall},
-	{http.MethodPut, collectionPath + "/contracts/{name}/approval", []string{"at"}, script.MaxSourceBytes, (*exchange).approveContract},
+	{http.MethodPut, approvalPath, []string{"at"}, script.MaxSourceBytes, (*exchange).approveContract},
 }
 
 func (g *gateway) buildMux() *http.ServeMux {

@@ -219,7 +219,11 @@ func (e *exchange) approveContract() error {
 	if err != nil {
 		return err
 	}
-	approved := client.Contract{Name: e.request.PathValue("name"), Source: e.body, ReviewedPosition: review.At}
+	source, err := e.parseContractSource()
+	if err != nil {
+		return err
+	}
+	approved := client.Contract{Name: e.request.PathValue("name"), Source: source, ReviewedPosition: review.At}
 	return e.sendApproval(e.ledger.ApproveContract(e.ctx, e.collection, approved))
 }
 

@@ -5,6 +5,7 @@ package stephint
 
 import (
 	"hash/maphash"
+	"math/bits"
 
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/ledger"
@@ -16,6 +17,8 @@ const (
 	initialSteps = 4096
 	// minSteps is the lowest hint other than zero.
 	minSteps = 512
+	// estimateMargin multiplies the steps that a call has taken in the client.
+	estimateMargin = 2
 	// retryFactor multiplies the declaration of a call that has exceeded its function's hint.
 	retryFactor = 8
 	// probeIntervalSteps is what a function's calls declare between two probes. It bounds what one expensive call
@@ -56,6 +59,13 @@ func (h *Hints) findHint(transaction *contract.Transaction) *hint {
 func (h *Hints) TakeExtraSteps(transaction *contract.Transaction) int {
 	if !transaction.HasCall() {
 		return 0
+	}
+	if estimate := transaction.EstimatedSteps; estimate > 0 {
+		// Records may change before the call executes. Orderers see the declaration, so it is a power of two.
+		if estimate*estimateMargin <= ledger.FreeSteps {
+			return 0
+		}
+		return min(1<<bits.Len(uint(estimate*estimateMargin)), ledger.MaxDeclaredSteps)
 	}
 	hint := h.findHint(transaction)
 	if hint.declaredSteps >= probeIntervalSteps<<hint.intervalShift {

@@ -20,8 +20,8 @@ type recordID struct{ collection, name string }
 type Cache struct {
 	// Err is the first error of the source. A contract's failure after it means nothing.
 	Err error
-	// ScanFactor multiplies the limit of each scan, up to a quarter of a transaction's keys.
-	ScanFactor int
+	// WideningFactor multiplies the limit of each scan, up to a quarter of a transaction's keys, and the lookahead in sorted sets.
+	WideningFactor int
 
 	source      script.RecordReader
 	entries     map[recordID]script.Entry
@@ -30,7 +30,7 @@ type Cache struct {
 
 // NewCache returns an empty cache of source.
 func NewCache(source script.RecordReader) *Cache {
-	return &Cache{ScanFactor: 1, source: source, entries: map[recordID]script.Entry{}}
+	return &Cache{WideningFactor: 1, source: source, entries: map[recordID]script.Entry{}}
 }
 
 // SetRecord makes later gets return entry, as after an earlier operation of the transaction.
@@ -76,7 +76,7 @@ const maxGetKeys = 256
 // ScanRecords implements script.RecordReader.
 func (c *Cache) ScanRecords(collection, prefix string, limit int) (entries []script.Entry, err error) {
 	if c.Err == nil {
-		entries, err = c.source.ScanRecords(collection, prefix, max(limit, min(limit*c.ScanFactor, ledger.MaxKeysPerTransaction/4)))
+		entries, err = c.source.ScanRecords(collection, prefix, max(limit, min(limit*c.WideningFactor, ledger.MaxKeysPerTransaction/4)))
 		c.addEntries(collection, entries, err)
 	}
 	return entries, c.Err
@@ -113,27 +113,39 @@ func (c *Cache) PrefetchDiscovered(program *script.Program, call script.Call) *s
 	return failure
 }
 
-// DiscoverKeys returns the distinct keys that the transaction should list for call, in the contract with name. Unless mustRun is set, a
+// Discovery is what a transaction should list and declare for one call.
+type Discovery struct {
+	// Keys are distinct. SpareKeys are those that concurrent changes of the call's sorted sets may make it use, the likeliest first.
+	Keys, SpareKeys []script.Key
+	// StepCount is zero unless the call has run.
+	StepCount int
+}
+
+// DiscoverKeys returns the keys of call, in the contract with name. Unless mustRun is set or the contract has sorted sets, a
 // discovery function that succeeds provides them alone. Otherwise the call runs too, and later reads of c see its writes.
-func (c *Cache) DiscoverKeys(program *script.Program, name string, call script.Call, mustRun bool) (keys []script.Key) {
+func (c *Cache) DiscoverKeys(program *script.Program, name string, call script.Call, mustRun bool) (found Discovery) {
 	static, failure := program.DeclareKeys(&call, &script.Budget{Steps: script.MaxSteps})
 	if failure != nil || !call.HasPrefixes && !mustRun {
-		return nil
+		return found
 	}
 	if call.HasPrefixes && program.HasDiscovery(call.Function) {
-		keys, failure = program.DiscoverKeys(&call, c)
+		found.Keys, failure = program.DiscoverKeys(&call, c)
 	}
-	if mustRun || failure != nil || !program.HasDiscovery(call.Function) {
-		records := c.LoadRecords(slices.Concat(static, keys))[:len(static)]
-		result := Run(map[string]*script.Program{name: program}, name, &call, slices.Clip(records), c)
-		keys = append(keys, result.DiscoveredKeys...)
+	if mustRun || failure != nil || !program.HasDiscovery(call.Function) || program.UsesSortedSets() {
+		records := c.LoadRecords(slices.Concat(static, found.Keys))[:len(static)]
+		r := newRunner(map[string]*script.Program{name: program}, name, &call, records, c)
+		call.Lookahead = &script.SetLookahead{}
+		result := r.runCall(&call)
+		found.Keys, found.StepCount = append(found.Keys, result.DiscoveredKeys...), result.StepCount
+		found.SpareKeys = r.findSpareKeys(call.Lookahead.Sets)
 		for _, record := range result.Changed {
 			if record.Channel == "" {
 				c.SetRecord("", script.Entry{Name: record.Name, Data: record.Data, Exists: record.Exists})
 			}
 		}
 	}
-	return mergeKeys(keys)
+	found.Keys = mergeKeys(found.Keys)
+	return found
 }
 
 // mergeKeys lists each record once, as written if any of its keys is.

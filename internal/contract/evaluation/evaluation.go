@@ -48,8 +48,28 @@ func ConvertFailure(failure *script.Error) Result {
 }
 
 // Run runs call in the contract with name. programs holds that contract and, if the call declares a write, every other installed one.
-// records is aligned with the call's declared keys, and Run modifies it. cache serves the keys under permitted prefixes.
-func Run(programs map[string]*script.Program, name string, call *script.Call, records []Record, cache *Cache) (result Result) {
+// records is aligned with the call's declared keys. cache serves the keys under permitted prefixes.
+func Run(programs map[string]*script.Program, name string, call *script.Call, records []Record, cache *Cache) Result {
+	return newRunner(programs, name, call, records, cache).runCall(call)
+}
+
+// runner runs one call, and the speculative runs of lookahead.go.
+type runner struct {
+	programs map[string]*script.Program
+	name     string
+	// input and staticRecords are those before the call.
+	input         script.Call
+	staticRecords []Record
+	cache         *Cache
+	prefetcher
+}
+
+func newRunner(programs map[string]*script.Program, name string, call *script.Call, records []Record, cache *Cache) *runner {
+	return &runner{programs: programs, name: name, input: *call, staticRecords: records, cache: cache, prefetcher: newPrefetcher()}
+}
+
+func (r *runner) runCall(call *script.Call) (result Result) {
+	programs, name, records := r.programs, r.name, r.staticRecords
 	loadedBytes := 0
 	for _, record := range records {
 		if protector := findProtector(programs, record.Key); protector != "" && protector != name {
@@ -62,7 +82,7 @@ func Run(programs map[string]*script.Program, name string, call *script.Call, re
 	}
 	var output []string
 	budget := script.Budget{Steps: script.MaxSteps}
-	list := &recordList{programs: programs, name: name, records: records, cache: cache}
+	list := &recordList{programs: programs, name: name, records: slices.Clone(records), loadRecord: r.loadRecord}
 	defer func() {
 		result.Output, result.StepCount, result.DiscoveredKeys = output, script.MaxSteps-budget.Steps, list.discoveredKeys
 	}()
@@ -103,14 +123,15 @@ type recordList struct {
 	programs map[string]*script.Program
 	name     string
 	records  []Record
-	cache    *Cache
+	// loadRecord serves each use of a discovered key. Its error ends the call.
+	loadRecord func(key script.Key, prefixIndex int) (Record, error)
 	// indexes is by record, and nil until the call uses a discovered key.
 	indexes         map[recordID]int
 	discoveredKeys  []script.Key
 	discoveredBytes int
 }
 
-func (l *recordList) BindDiscoveredKey(key script.Key, _ int) (int, error) {
+func (l *recordList) BindDiscoveredKey(key script.Key, prefixIndex int) (int, error) {
 	if protector := findProtector(l.programs, key); protector != "" && protector != l.name {
 		return 0, fmt.Errorf("only contract %s can write the key", protector)
 	}
@@ -122,10 +143,14 @@ func (l *recordList) BindDiscoveredKey(key script.Key, _ int) (int, error) {
 			}
 		}
 	}
+	record, err := l.loadRecord(key, prefixIndex)
+	if err != nil {
+		return 0, err
+	}
 	id := recordID{key.Collection, key.Name}
 	index, isBound := l.indexes[id]
 	if !isBound {
-		index, l.indexes[id], l.records = len(l.records), len(l.records), append(l.records, l.cache.LoadRecords([]script.Key{key})...)
+		index, l.indexes[id], l.records = len(l.records), len(l.records), append(l.records, record)
 		l.discoveredBytes += len(l.records[index].Data)
 	}
 	if !isBound || key.IsWritten && !l.records[index].IsWritten {
@@ -134,7 +159,7 @@ func (l *recordList) BindDiscoveredKey(key script.Key, _ int) (int, error) {
 	if len(l.records) > ledger.MaxKeysPerTransaction {
 		return 0, fmt.Errorf("more than %d distinct keys", ledger.MaxKeysPerTransaction)
 	}
-	return index, l.cache.Err
+	return index, nil
 }
 
 // BindKeys gets the keys of l.records, since a key function depends only on the arguments.

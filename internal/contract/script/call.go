@@ -62,6 +62,8 @@ type Call struct {
 	Records     Records
 	// Print receives the text of print, if it is set.
 	Print func(text string)
+	// Lookahead is set only by clients.
+	Lookahead *SetLookahead
 	// HasReadBlock is an output: the call has read its position or its time.
 	HasReadBlock bool
 	// HasPrefixes is an output: the key function has permitted a prefix.
@@ -96,6 +98,9 @@ func (p *Program) Run(call *Call, budget *Budget) (value []byte, events []Event,
 		result := m.callEntryPoint(run, (*contextValue)(m), arguments)
 		defer locateResultError(run)
 		value, events = m.encodeJSON(result), m.events
+		for _, set := range m.sets {
+			set.storeChangedPages()
+		}
 	})
 	return value, events, failure
 }

@@ -59,7 +59,7 @@ func (m *machine) checkPrefixes() {
 	m.call.HasPrefixes = len(m.prefixes) > 0
 	permitsWrites := slices.ContainsFunc(m.prefixes, func(prefix permittedPrefix) bool { return prefix.IsWritten })
 	if permitsWrites && !slices.ContainsFunc(m.keys, func(key Key) bool { return key.IsWritten }) {
-		failf("write_under also needs a write(key), whose shard records that the call has executed")
+		failf("write_under also needs a write(key), whose shard records that the call has executed; the key need not exist")
 	}
 }
 
@@ -89,6 +89,14 @@ func (m *machine) findDiscoveredKey(key Key) int {
 		failf("%v", err)
 	}
 	return index
+}
+
+// findPermittedKey returns the index in m.call.Records of key, which is static or discovered, or -1 if the call may not use it so.
+func (m *machine) findPermittedKey(key Key) int {
+	if index := m.findKey(key); index >= 0 && (m.keys[index].IsWritten || !key.IsWritten) {
+		return index
+	}
+	return m.findDiscoveredKey(key)
 }
 
 // Entry is a record that a RecordReader has read.
@@ -138,8 +146,8 @@ func (p *Program) DiscoverKeys(call *Call, reader RecordReader) (keys []Key, fai
 	return keys, failure
 }
 
-// getDiscoveryCollection returns the optional collection argument at index.
-func (m *machine) getDiscoveryCollection(a arguments, index int) string {
+// getCollectionArgument returns the optional collection argument at index.
+func (m *machine) getCollectionArgument(a arguments, index int) string {
 	if a.has(index) && a.getString(index) != m.call.Collection {
 		return a.getString(index)
 	}
@@ -148,7 +156,7 @@ func (m *machine) getDiscoveryCollection(a arguments, index int) string {
 
 // readEntries reads only what the call itself could, so that discovery needs no further rights.
 func (m *machine) readEntries(a arguments, names []string) []Entry {
-	collection := m.getDiscoveryCollection(a, 2)
+	collection := m.getCollectionArgument(a, 2)
 	for _, name := range names {
 		if key := (Key{Collection: collection, Name: name}); m.findKey(key) < 0 && m.findPrefix(key) == nil {
 			failf("%s%s does not declare the key %s in that collection", m.call.Function, keysSuffix, quoteText(name))
@@ -170,7 +178,7 @@ func (m *machine) convertEntry(entry Entry) starlark.Value {
 }
 
 func scanEntries(m *machine, a arguments) starlark.Value {
-	prefix, limit := Key{Collection: m.getDiscoveryCollection(a, 3), Name: a.getString(1)}, a.getInteger(2)
+	prefix, limit := Key{Collection: m.getCollectionArgument(a, 3), Name: a.getString(1)}, a.getInteger(2)
 	if limit < 1 || limit > ledger.MaxKeysPerTransaction {
 		failf("limit %d is outside 1..%d", limit, ledger.MaxKeysPerTransaction)
 	}

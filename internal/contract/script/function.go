@@ -173,7 +173,7 @@ const (
 )
 
 // predeclared is the whole environment of a contract, besides None, True and False.
-var predeclared = buildPredeclared(slices.Concat(correctFunctions(listFormat1Functions()), listMessageFunctions(), listDiscoveryFunctions()))
+var predeclared = buildPredeclared(slices.Concat(correctFunctions(listFormat1Functions()), listMessageFunctions(), listDiscoveryFunctions(), listSortedSetFunctions()))
 
 // format4Predeclared is that of an approval in formats 3 and 4. A source that compiles with it behaves the same with predeclared.
 var format4Predeclared = buildPredeclared(append(correctFunctions(listFormat1Functions()), listMessageFunctions()...))

@@ -73,15 +73,8 @@ func (m *machine) buildKey(a arguments, isWritten bool) starlark.Value {
 }
 
 func (m *machine) readRecord(a arguments) (data []byte, exists bool) {
-	collection, name := "", a.getString(1)
-	if a.has(2) && a.getString(2) != m.call.Collection {
-		collection = a.getString(2)
-	}
-	key := Key{Collection: collection, Name: name}
-	index := m.findKey(key)
-	if index < 0 {
-		index = m.findDiscoveredKey(key)
-	}
+	name := a.getString(1)
+	index := m.findPermittedKey(Key{Collection: m.getCollectionArgument(a, 2), Name: name})
 	if index < 0 {
 		failf("%s%s does not declare the key %s in that collection", m.call.Function, keysSuffix, quoteText(name))
 	}
@@ -89,20 +82,22 @@ func (m *machine) readRecord(a arguments) (data []byte, exists bool) {
 }
 
 func (m *machine) findWrittenKey(name string) int {
-	index := m.findKey(Key{Name: name})
-	if index < 0 || !m.keys[index].IsWritten {
-		index = m.findDiscoveredKey(Key{Name: name, IsWritten: true})
-	}
+	index := m.findPermittedKey(Key{Name: name, IsWritten: true})
 	if index < 0 {
 		failf("%s%s does not declare write(%s)", m.call.Function, keysSuffix, quoteText(name))
 	}
 	return index
 }
 
-func (m *machine) writeRecord(name string, data []byte) starlark.Value {
+func checkValueSize(data []byte) []byte {
 	if len(data) > ledger.MaxValueBytes {
 		failf("value of %d bytes exceeds %d", len(data), ledger.MaxValueBytes)
 	}
+	return data
+}
+
+func (m *machine) writeRecord(name string, data []byte) starlark.Value {
+	checkValueSize(data)
 	m.chargeSteps(callSteps)
 	m.call.Records.PutRecord(m.findWrittenKey(name), data)
 	return starlark.None

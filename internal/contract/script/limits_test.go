@@ -132,7 +132,7 @@ func listHostileCases() []hostileCase {
 		{"top-level memory", "x = 'a' * 1048576", "", memoryLimit},
 		{"global shared", "def f(x, n): return f((x, x), n - 1) if n else x\nx = f(0, 50)", "", stepLimit},
 		{"global cyclic closure", "def f():\n  def g(): return g\n  return g\nx = f()", "", valueDepth},
-		{"load", "load('other.star', 'x')", "", "without load"},
+		{"load", "load('other.star', 'x')", "", "lacks the library"},
 		{"long source", strings.Repeat("#", MaxSourceBytes+1), "", "at most 131072 bytes"},
 		{"deep parentheses", "x = " + strings.Repeat("(", 60000) + strings.Repeat(")", 60000), "", "nesting"},
 		{"deep unary", "x = " + strings.Repeat("-", 120000) + "1", "", "nesting"},

@@ -1,8 +1,6 @@
 package script
 
 import (
-	"strings"
-
 	"go.starlark.net/resolve"
 	"go.starlark.net/starlark"
 	"go.starlark.net/syntax"
@@ -13,7 +11,14 @@ type LiteralRead struct{ Position, Collection string }
 
 // ListLiteralReads takes a source that compiles.
 func ListLiteralReads(fileName string, source []byte) (reads []LiteralRead) {
-	file, err := parseWithFixedLetters(fileName, strings.TrimPrefix(string(source), byteOrderMark))
+	for _, file := range splitSource(fileName, string(source)) {
+		reads = append(reads, listFileReads(file)...)
+	}
+	return reads
+}
+
+func listFileReads(source sourceFile) (reads []LiteralRead) {
+	file, err := parseWithFixedLetters(source.name, source.text)
 	if err != nil || resolve.File(file, isPredeclared, starlark.Universe.Has) != nil {
 		return nil
 	}

@@ -56,8 +56,12 @@ type Budget struct {
 	HasFormat2KeyLimit bool
 	// UsesFormat2Dialect makes Compile omit ctx.roles and the functions for messages.
 	UsesFormat2Dialect bool
-	// UsesFormat4Dialect makes Compile omit the functions for discovered keys.
+	// UsesFormat4Dialect makes Compile omit load, sorted sets and the functions for discovered keys.
 	UsesFormat4Dialect bool
+}
+
+func (b *Budget) hasCurrentDialect() bool {
+	return !b.UsesFormat1Dialect && !b.UsesFormat2Dialect && !b.UsesFormat4Dialect
 }
 
 // Consume deducts stepCount and reports whether that many steps were left.
@@ -89,6 +93,7 @@ type machineState struct {
 	keys     []Key
 	events   []Event
 	prefixes []permittedPrefix
+	sets     []*sortedSet
 	// keyIndexes is by Key.getID. It is set once there are over maxSearchedKeys.
 	keyIndexes map[[3]string]int
 	roles      starlark.Tuple

@@ -181,6 +181,8 @@ func (m *machine) containsValue(container, value starlark.Value) bool {
 		return strings.Contains(string(c), part)
 	case *dict:
 		return m.findEntry(c, value) >= 0
+	case *sortedSet:
+		return c.containsValue(value)
 	default:
 		return m.findElement(convertValue[starlark.Indexable](container, "string, list, tuple or dict"), value) >= 0
 	}

@@ -51,7 +51,8 @@ type Program struct {
 	entryPoints map[string]entryPoint
 	handlers    map[Handler]entryPoint
 	// variableNames holds the globals that are not functions, sorted.
-	variableNames []string
+	variableNames  []string
+	usesSortedSets bool
 }
 
 // entryPoint may lack discover.
@@ -69,15 +70,9 @@ func Compile(fileName string, source []byte, budget *Budget) (*Program, *Error) 
 		}
 		m.chargeSteps(len(source) * sourceByteSteps)
 		p.source = strings.TrimPrefix(string(source), byteOrderMark)
-		compiled, environment := compileSource(fileName, p.source, budget)
 		m.program = p
-		globals, err := compiled.Init(&m.thread, environment)
-		failOnError(err)
-		names := globals.Keys()
-		for _, name := range names {
-			m.freezeGlobal(fileName, name, globals[name])
-		}
-		for _, name := range names {
+		globals := m.loadSource(fileName, p.source)
+		for _, name := range globals.Keys() {
 			p.addEntryPoint(globals, name)
 			if _, isFunction := globals[name].(*starlark.Function); !isFunction {
 				p.variableNames = append(p.variableNames, name)
@@ -98,7 +93,7 @@ func Compile(fileName string, source []byte, budget *Budget) (*Program, *Error) 
 func parseSource(fileName, source string, budget *Budget) (*syntax.File, *rewriter, starlark.StringDict) {
 	file, err := parseWithFixedLetters(fileName, source)
 	failOnError(err)
-	r := &rewriter{predeclared: budget.getPredeclared(), contextFields: budget.getContextFields()}
+	r := &rewriter{predeclared: budget.getPredeclared(), contextFields: budget.getContextFields(), allowsLoad: budget.hasCurrentDialect()}
 	return file, r, r.rewriteFile(file)
 }
 
@@ -106,7 +101,7 @@ func parseSource(fileName, source string, budget *Budget) (*syntax.File, *rewrit
 // avoids the resolver's spelling suggestions, which take quadratic time.
 func isPredeclared(name string) bool { return name != "None" && name != "True" && name != "False" }
 
-func compileSource(fileName, source string, budget *Budget) (*starlark.Program, starlark.StringDict) {
+func compileSource(fileName, source string, budget *Budget) (*starlark.Program, starlark.StringDict, *rewriter) {
 	file, r, environment := parseSource(fileName, source, budget)
 	if position, overflows := findLineTableOverflow(file); overflows {
 		if !budget.UsesFormat1Dialect {
@@ -124,7 +119,7 @@ func compileSource(fileName, source string, budget *Budget) (*starlark.Program, 
 			failAt(identifier.NamePos, "undefined: %s", identifier.Name)
 		}
 	}
-	return program, environment
+	return program, environment, r
 }
 
 func failOnFirstError(err error) {

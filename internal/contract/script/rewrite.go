@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/big"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -30,6 +31,10 @@ type cost struct{ steps, bytes int }
 type rewriter struct {
 	predeclared   starlark.StringDict
 	contextFields []string
+	allowsLoad    bool
+	// loads and usesSortedSets are outputs.
+	loads          []*syntax.LoadStmt
+	usesSortedSets bool
 	// total grows with each node visited. A body's cost is the growth while it is visited.
 	total                cost
 	depth, functionDepth int
@@ -126,7 +131,17 @@ func (r *rewriter) rewriteStatement(statement syntax.Stmt) []syntax.Stmt {
 		r.rewriteExpression(s.Name)
 		r.rewriteFunction(s.Def, s.Params, func(start cost) { s.Body = r.rewriteBody(s.Def, start, s.Body) })
 	default:
-		failAt(syntax.Start(statement), "this statement is not supported; a contract is one file without load")
+		load, isLoad := statement.(*syntax.LoadStmt)
+		if !isLoad || !r.allowsLoad {
+			failAt(syntax.Start(statement), "this statement is not supported; a contract is one file without load")
+		}
+		for _, identifier := range slices.Concat(load.From, load.To) {
+			// The parser takes any string as a name, and so could reach those that the rewriter inserts.
+			if checkIdentifier(identifier); !identifierPattern.MatchString(identifier.Name) {
+				failAt(identifier.NamePos, "%s is not a name", quoteText(identifier.Name))
+			}
+		}
+		r.loads = append(r.loads, load)
 	}
 	return []syntax.Stmt{statement}
 }
@@ -160,6 +175,8 @@ func (r *rewriter) rewriteArguments(list []syntax.Expr) {
 		}
 	}
 }
+
+var identifierPattern = regexp.MustCompile(`^[A-Za-z_]\w*$`)
 
 func checkIdentifier(identifier *syntax.Ident) {
 	// Which other characters are letters depends on Go's version, and some look alike to a reviewer.
@@ -281,6 +298,7 @@ func (r *rewriter) rewriteCall(e *syntax.CallExpr) syntax.Expr {
 	if !r.predeclared.Has(methodPrefix + selector.Name.Name) {
 		failAt(selector.Name.NamePos, "no type has a method %s", selector.Name.Name)
 	}
+	r.usesSortedSets = r.usesSortedSets || selector.Name.Name == sortedSetMethod
 	operands := slices.Insert(e.Args, 0, selector.X)
 	r.rewriteArguments(operands)
 	return r.buildCall(e.Lparen, methodPrefix+selector.Name.Name, operands...)

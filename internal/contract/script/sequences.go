@@ -9,8 +9,12 @@ import (
 // pairBytes is a tuple of two elements.
 const pairBytes = 64
 
-// listElements returns a copy of the elements of a list or a tuple, or of the keys of a dict.
+// listElements returns a copy of the elements of a list or a tuple, of the keys of a dict, or of the members of a sorted set.
 func (m *machine) listElements(value starlark.Value) []starlark.Value {
+	switch value.(type) {
+	case *sortedSet, *setRange:
+		return m.listMembers(value.(starlark.Iterable))
+	}
 	sequence := convertValue[starlark.Sequence](value, "list, tuple or dict")
 	m.chargeList(sequence.Len())
 	elements := make([]starlark.Value, sequence.Len())

@@ -11,7 +11,18 @@ import (
 // CheckSourceText rejects a source that a terminal or an editor may display differently from how it runs.
 // Compile accepts such a source, because one may already be installed. Syntax errors are left to Compile.
 func CheckSourceText(fileName string, source []byte) error {
-	text := strings.ReplaceAll(strings.TrimPrefix(string(source), byteOrderMark), "\r\n", "\n")
+	for _, file := range splitSource(fileName, string(source)) {
+		if strings.ContainsFunc(file.name, isLayoutControl) {
+			return fmt.Errorf("%s: the path %s has a control character", fileName, quoteText(file.name))
+		}
+		if err := checkFileText(file.name, strings.ReplaceAll(file.text, "\r\n", "\n")); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkFileText(fileName, text string) error {
 	lines := strings.Split(text, "\n")
 	for index, line := range lines {
 		for column, character := range []rune(line) {

@@ -18,6 +18,10 @@ func (r *callRecords) runDiscovery() error {
 	if failure != nil {
 		return failure
 	}
+	// A client also runs the calls of a contract with sorted sets, and so finds the keys that the function omits.
+	if r.fixture.program.UsesSortedSets() {
+		return nil
+	}
 	r.isWrittenByDiscovered = map[recordKey]bool{}
 	for _, key := range keys {
 		id := recordKey{collection: key.Collection, name: key.Name}

@@ -79,8 +79,11 @@ func FindContracts(paths []string) (contracts []string, err error) {
 // RunTests runs, in source order, the tests of the contract at path whose names match filter.
 // An error means that the contract or its test file did not load.
 func RunTests(ctx context.Context, path string, filter *regexp.Regexp) ([]Result, error) {
-	source, err := readSource(path, script.MaxSourceBytes)
-	if err != nil {
+	source, err := boundedfile.Read(path, script.MaxSourceBytes)
+	if err == nil {
+		source, err = BundleSource(path, source)
+	}
+	if err = cmp.Or(err, script.CheckSourceText(path, source)); err != nil {
 		return nil, err
 	}
 	program, failure := script.Compile(path, source, &script.Budget{Steps: script.MaxSteps - contract.ApprovalSteps})
@@ -112,6 +115,13 @@ func RunTests(ctx context.Context, path string, filter *regexp.Regexp) ([]Result
 		results = append(results, result)
 	}
 	return results, ctx.Err()
+}
+
+// BundleSource adds the libraries that source, which is the file at path, loads.
+func BundleSource(path string, source []byte) ([]byte, error) {
+	return script.Bundle(path, source, func(library string) ([]byte, error) {
+		return boundedfile.Read(filepath.Join(filepath.Dir(path), filepath.FromSlash(library)), script.MaxSourceBytes)
+	})
 }
 
 func readSource(path string, maxBytes int) ([]byte, error) {

@@ -1,0 +1,131 @@
+package client
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
+)
+
+// warehouseScenario has concurrent clients of the manual's contract warehouse.star.
+type warehouseScenario struct {
+	lotCount, expiredCount, lotDoses int
+	// An order has from minDoses to maxDoses.
+	minDoses, maxDoses int
+}
+
+func (s warehouseScenario) installWarehouse(l *simulatedLedger) {
+	c, source := l.openClient(), require.Value(ReadContractSource(os.DirFS("../examples/contracts"), "warehouse.star"))
+	// The test's collection has no dependency, so it holds the recalls itself.
+	source = []byte(strings.ReplaceAll(string(source), `, "all")`, ")"))
+	require.Value(c.ApproveContract(l.t.Context(), "a", Contract{Name: "stock", Source: source}))
+	for indexes := range slices.Chunk(rand.New(rand.NewPCG(1, 2)).Perm(s.expiredCount+s.lotCount), 100) {
+		transaction := Transaction{Collection: "a"}
+		for _, index := range indexes {
+			transaction.Operations = append(transaction.Operations, s.buildReceipt(index-s.expiredCount))
+		}
+		l.requireApplied(c, transaction)
+	}
+}
+
+// buildReceipt returns the call that receives the lot with index. That is its order of expiry, and negative if it has expired.
+func (s warehouseScenario) buildReceipt(index int) Operation {
+	expiry := time.Now().AddDate(0, 0, index)
+	if index >= 0 {
+		expiry = expiry.AddDate(0, 0, 2)
+	}
+	return Call("stock", "receive", map[string]any{"product": "flu", "lot": fmt.Sprint(index), "expiry": expiry.UTC().Format(time.DateOnly), "doses": s.lotDoses})
+}
+
+// submitConcurrently returns the receipts in the order of their positions. It requires at most 1.2 attempts for each.
+func submitConcurrently(l *simulatedLedger, buildCall func(index int) Operation) []*Receipt {
+	const clientCount, callsPerClient = 16, 4
+	var group sync.WaitGroup
+	receipts := make([]*Receipt, clientCount*callsPerClient)
+	for first := range clientCount {
+		c := l.openClient()
+		group.Go(func() {
+			for index := first; index < len(receipts); index += clientCount {
+				receipts[index] = require.Value(c.Submit(l.t.Context(), Transaction{Collection: "a", Operations: []Operation{buildCall(index)}}))
+			}
+		})
+	}
+	group.Wait()
+	attemptCount := 0
+	for _, receipt := range receipts {
+		if attemptCount += 1 + receipt.MissCount; receipt.Status != StatusApplied {
+			l.t.Fatalf("a call is refused: %s", receipt.Message)
+		}
+	}
+	attempts := float64(attemptCount) / float64(len(receipts))
+	if l.t.Logf("%.2f attempts for each call", attempts); attempts > 1.2 {
+		l.t.Errorf("%.2f attempts for each call, expected at most 1.2", attempts)
+	}
+	slices.SortFunc(receipts, func(a, b *Receipt) int { return int(a.ID.Position) - int(b.ID.Position) })
+	return receipts
+}
+
+func TestSixteenClientsAllocateFirstExpiredFirst(t *testing.T) {
+	require.SkipIfShort(t)
+	for name, s := range map[string]warehouseScenario{
+		"one lot for each order":   {lotCount: 200, lotDoses: 10, minDoses: 10, maxDoses: 10},
+		"parts of lots":            {lotCount: 50, lotDoses: 100, minDoses: 1, maxDoses: 40},
+		"up to four lots, expired": {lotCount: 400, expiredCount: 100, lotDoses: 10, minDoses: 1, maxDoses: 35},
+	} {
+		t.Run(name, func(t *testing.T) { runLedger(t, ledger.CurrentFormat, s.testAllocations) })
+	}
+}
+
+func (s warehouseScenario) testAllocations(t *testing.T, l *simulatedLedger) {
+	s.installWarehouse(l)
+	const recalledLot = 7
+	l.requireApplied(l.openClient(), Transaction{Collection: "a", Operations: []Operation{Put(fmt.Sprint("recall/", recalledLot), nil)}})
+	receipts := submitConcurrently(l, func(index int) Operation {
+		doses := s.minDoses + rand.New(rand.NewPCG(3, uint64(index))).IntN(s.maxDoses-s.minDoses+1)
+		return Call("stock", "allocate", map[string]any{"order": fmt.Sprint(index), "product": "flu", "doses": doses})
+	})
+	takenDoses := 0
+	for _, receipt := range receipts {
+		picks, expected := map[int]int{}, map[int]int{}
+		require.NoError(t, json.Unmarshal(receipt.Values[0].Data, &picks))
+		for _, doses := range picks {
+			for range doses {
+				if takenDoses == recalledLot*s.lotDoses {
+					takenDoses += s.lotDoses
+				}
+				expected[takenDoses/s.lotDoses]++
+				takenDoses++
+			}
+		}
+		if len(picks) == 0 || !maps.Equal(picks, expected) {
+			t.Fatalf("the order at %s took %v, expected %v", receipt.ID, picks, expected)
+		}
+	}
+}
+
+func TestSixteenClientsAddToOneSortedSet(t *testing.T) {
+	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
+		s := warehouseScenario{lotCount: 50, lotDoses: 1}
+		s.installWarehouse(l)
+		lotCount := s.lotCount + len(submitConcurrently(l, func(index int) Operation { return s.buildReceipt(s.lotCount + index) }))
+		// The evaluation reads two records of each lot, and would take a round trip for each without prefetching.
+		c := l.openClient()
+		require.Value(c.GetAt(t.Context(), Query{Collection: "a"}, "key"))
+		startedAt := time.Now()
+		require.Value(c.GetAt(t.Context(), Query{Collection: "a"}, "key"))
+		roundTrip := time.Since(startedAt)
+		evaluated := require.Value(c.Evaluate(t.Context(), EvaluationQuery{Collection: "a"}, Call("stock", "allocate", map[string]any{"order": "1", "product": "flu", "doses": lotCount + 1})))
+		if roundTripCount := time.Since(startedAt) / roundTrip; evaluated.Message != "the stock is 1 doses short" || roundTripCount > 30 {
+			t.Errorf("the evaluation returned %q after the time of %d round trips", evaluated.Message, roundTripCount)
+		}
+	})
+}
