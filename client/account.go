@@ -20,6 +20,30 @@ type account struct {
 	isCheckRunning bool
 }
 
+// accountTable holds one identity's accounts. Its zero value is empty.
+type accountTable struct {
+	// byIndex is indexed by collectionState.index, and only grows. mutex serializes its writers.
+	byIndex atomic.Pointer[[]*account]
+	mutex   sync.Mutex
+}
+
+func (c *Client) getAccount(target *collectionState) *account {
+	if accounts := c.accounts.byIndex.Load(); accounts != nil && target.index < len(*accounts) {
+		return (*accounts)[target.index]
+	}
+	c.accounts.mutex.Lock()
+	defer c.accounts.mutex.Unlock()
+	var accounts []*account
+	if current := c.accounts.byIndex.Load(); current != nil {
+		accounts = *current
+	}
+	for len(accounts) <= target.index {
+		accounts = append(accounts, &account{})
+	}
+	c.accounts.byIndex.Store(&accounts)
+	return accounts[target.index]
+}
+
 func (a *account) observePosition(position uint64) {
 	for a != nil {
 		if current := a.position.Load(); position <= current || a.position.CompareAndSwap(current, position) {

@@ -51,7 +51,7 @@ func TestApprovalIsUnknownAfterItsTentativeStep(t *testing.T) {
 			cluster.SetQueryHandler(func(*wire.Query) *wire.QueryPage { return &wire.QueryPage{Horizon: 1, ResumePosition: 1} })
 			entry := &wire.ContractEntry{Approvals: []*wire.PendingApproval{{Tentative: true, Position: 1, AddedPrefixes: [][]byte{{'p'}}}}}
 			approval := reviewedApproval{
-				client: openAdministrator(cluster), target: cluster.client.engine.collections["all"],
+				client: openAdministrator(cluster), target: cluster.client.engine.getCatalog().collections["all"],
 				approved: Contract{Name: "rules", Source: []byte("#"), ReviewedPosition: &reviewedPosition},
 			}
 			canceledCtx, cancel := context.WithCancel(t.Context())

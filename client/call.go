@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,7 +105,7 @@ func (c *call) setDependencies() {
 	for _, claim := range c.claims {
 		addDependency(claim.source)
 	}
-	slices.SortFunc(c.dependencies, func(a, b *collectionState) int { return a.index - b.index })
+	slices.SortFunc(c.dependencies, func(a, b *collectionState) int { return cmp.Compare(a.ID, b.ID) })
 }
 
 func (c *call) waitForResult() (*Receipt, error) { return c.startAwaited().waitForResult(c.ctx) }
@@ -207,13 +208,13 @@ func (c *call) claimCompletion() (sentAt time.Time, reason Reason, isClaimed boo
 
 // complete ends the call with a verified final reply.
 func (c *call) complete(reply *submission.Receipt) {
-	c.owner.accounts[c.target.index].observePosition(reply.Position)
+	c.owner.getAccount(c.target).observePosition(reply.Position)
 	for index, position := range reply.DependencyPositions {
 		if position == 0 {
 			continue
 		}
 		if dependency := c.target.findSuperset(reply.Dependencies[index]); dependency != nil {
-			c.owner.accounts[dependency.index].observePosition(position)
+			c.owner.getAccount(dependency).observePosition(position)
 		}
 	}
 	if sentAt, _, isClaimed := c.claimCompletion(); isClaimed {
@@ -257,7 +258,7 @@ func (c *call) abandon(cause error) {
 func (c *call) buildUnknownError(reason Reason, cause error, sentAt time.Time) *UnknownError {
 	var denial string
 	if reason == ReasonUnauthorized {
-		denial = c.owner.identity.ExplainDenial(c.target.Collection, c.target.getFormat(), c.transaction, time.Now())
+		denial = c.owner.getIdentity().ExplainDenial(c.target.Collection, c.target.getFormat(), c.transaction, time.Now())
 	}
 	return &UnknownError{
 		denial:         denial,

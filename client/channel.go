@@ -29,7 +29,7 @@ type ChannelEnd struct{ Collection, Contract string }
 func (c *Client) CreateChannel(name string, first, second ChannelEnd, keyFiles ...[]byte) (declarations [2]string, err error) {
 	var locations [2]channel.Location
 	for index, end := range [...]ChannelEnd{first, second} {
-		target, err := c.findTarget(end.Collection)
+		target, err := c.findTarget(c.engine.ctx, end.Collection)
 		if err = errors.Join(err, contract.CheckName(end.Contract)); err != nil {
 			return declarations, err
 		}
@@ -44,10 +44,10 @@ func (c *Client) CreateChannel(name string, first, second ChannelEnd, keyFiles .
 		}
 		keys.Companies = append(keys.Companies, file.Companies...)
 	}
-	keys.Companies = slices.Concat(c.engine.profile.Directory.Companies, keys.Companies)
+	keys.Companies = slices.Concat(c.engine.getCatalog().profile.Directory.Companies, keys.Companies)
 	var signers []channel.Signer
 	for _, company := range locations[0].Collection.ListMembers() {
-		if locations[0].Collection.HasRemainingMember(company) && locations[1].Collection.HasRemainingMember(company) && c.engine.directory.FindCompany(company) != nil {
+		if locations[0].Collection.HasRemainingMember(company) && locations[1].Collection.HasRemainingMember(company) && c.engine.getCatalog().directory.FindCompany(company) != nil {
 			signer := c.engine.buildSigner(keys, company)
 			if signers = append(signers, signer); len(signer.FirstReleaseKeys) == 0 {
 				return declarations, fmt.Errorf(`%s is a member of both collections too, so the channel needs its key file, which "cordon receipt keys" prints`, signer.Name)
@@ -73,7 +73,7 @@ func (e *engine) buildOwnSigner() channel.Signer {
 }
 
 func (e *engine) buildSigner(directory *wire.Directory, company ledger.CompanyID) channel.Signer {
-	signer := channel.Signer{Name: e.directory.FindCompany(company).Name}
+	signer := channel.Signer{Name: e.getCatalog().directory.FindCompany(company).Name}
 	for shard := range e.directory.ShardCount {
 		if keys := ledger.FindEncodedClusterKeys(directory, ledger.ClusterID{Company: company, Shard: shard}); keys != nil {
 			signer.FirstReleaseKeys = append(signer.FirstReleaseKeys, keys.ReleaseKey)
@@ -90,7 +90,7 @@ func (c *Client) checkChannels(target *collectionState, name string, program *sc
 			return fmt.Errorf("channel %+q names %s as a signer with keys that are not its own, so another could sign in its name", end.Name, signer.Name)
 		}
 	}
-	directory := c.engine.directory
+	directory := c.engine.getCatalog().directory
 	members := contract.ListMembers(directory, target.Collection, nil, nil)
 	for _, later := range target.LaterMembers {
 		members = append(members, &wire.NamedMember{Company: later.Company, Name: directory.FindCompany(ledger.CompanyID(later.Company)).Name})
@@ -138,8 +138,8 @@ func (c *Client) findEndInVersions(ctx context.Context, target *collectionState,
 // findPeerCollection returns the collection at the other end, or nil unless c can deliver the messages of end.
 // It sends nothing, so the members of c's other collections do not notice it.
 func (c *Client) findPeerCollection(source *collectionState, end *channel.End) *collectionState {
-	for _, target := range c.engine.collections {
-		if end.GetSignerBit(c.GetCompany()) != 0 && end.LeadsTo(target.Collection) && c.identity.CanReadAllKeys(target.Collection) && c.identity.CanReadAllKeys(source.Collection) {
+	for _, target := range c.engine.getCatalog().collections {
+		if end.GetSignerBit(c.GetCompany()) != 0 && end.LeadsTo(target.Collection) && c.getIdentity().CanReadAllKeys(target.Collection) && c.getIdentity().CanReadAllKeys(source.Collection) {
 			return target
 		}
 	}

@@ -11,9 +11,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/submission"
+	"pinegate.example/cordon/internal/supplement"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -42,23 +45,27 @@ func WithQueueLimit(transactionCount int) Option {
 // Client submits transactions under one identity. It is safe for concurrent use.
 type Client struct {
 	engine   *engine
-	identity *submission.Identity
+	identity atomic.Pointer[clientIdentity]
+	// refresher is nil for the result of WithUser, which uses its parent's.
+	refresher *refresher
 	// ownsEngine is set for the result of Open.
 	ownsEngine bool
 	isClosed   atomic.Bool
 	// hasClaims is set once accounts has had a positionClaim. The result of WithUser uses its parent's.
 	hasClaims atomic.Bool
-	// accounts is indexed by collectionState.index.
-	accounts []account
-	messages messageBatchers
-	// parent and grants are set for the result of WithUser.
+	accounts  *accountTable
+	messages  messageBatchers
+	// parent and user are set for the result of WithUser.
 	parent *Client
-	grants []*wire.Grant
+	user   *wire.User
 }
 
 // Open returns the client of a profile file. It connects to an orderer on first use.
+//
+// The client learns the addresses of moved orderers and, if the profile follows, its company's later collections.
+// It stores those in profilePath + ".supplement" if it can, and never writes the profile.
 func Open(profilePath string, opts ...Option) (*Client, error) {
-	profile, err := config.LoadClientProfile(profilePath)
+	profile, err := loadProfile(profilePath)
 	if err != nil {
 		return nil, err
 	}
@@ -72,24 +79,35 @@ func Open(profilePath string, opts ...Option) (*Client, error) {
 	if settings.keyLease < 0 {
 		return nil, fmt.Errorf("key lease %s is negative", settings.keyLease)
 	}
-	shared, err := newEngine(profile, settings)
+	shared, err := newEngine(proto.CloneOf(profile.ClientProfile), settings)
 	if err != nil {
 		return nil, fmt.Errorf("profile %s: %w", profilePath, err)
 	}
-	client, err := newClient(shared, profile)
+	client, err := newClient(shared, profile.ClientProfile)
 	if err != nil {
 		shared.close()
 		return nil, fmt.Errorf("profile %s: %w", profilePath, err)
 	}
-	client.ownsEngine = true
+	client.ownsEngine, client.refresher = true, newRefresher(client, profilePath, profile)
+	shared.refresher = client.refresher
+	shared.goroutines.Go(client.refresher.followUpdates)
 	return client, nil
+}
+
+func loadProfile(path string) (*supplement.Profile, error) {
+	issued, err := config.LoadClientProfile(path)
+	if err != nil {
+		return nil, err
+	}
+	return supplement.NewProfile(issued).LoadFile(path), nil
 }
 
 // WithProfile returns a client for another identity of the same company. It shares
 // c's connections, TLS certificate, directory, queue limits and verified bundles,
 // so the profile may cover only collections that the opened one may use or read.
+// It learns a later collection only if the opened one follows too.
 func (c *Client) WithProfile(profilePath string) (*Client, error) {
-	profile, err := config.LoadClientProfile(profilePath)
+	profile, err := loadProfile(profilePath)
 	if err != nil {
 		return nil, err
 	}
@@ -100,10 +118,11 @@ func (c *Client) WithProfile(profilePath string) (*Client, error) {
 	if slices.ContainsFunc(profile.Credentials, c.engine.exceedsScope) {
 		return nil, fmt.Errorf("profile %s covers a collection that the opened profile does not; open the one with more collections first", profilePath)
 	}
-	client, err := newClient(c.engine, profile)
+	client, err := newClient(c.engine, profile.ClientProfile)
 	if err != nil {
 		return nil, fmt.Errorf("profile %s: %w", profilePath, err)
 	}
+	client.refresher = newRefresher(client, profilePath, profile)
 	return client, nil
 }
 
@@ -122,7 +141,9 @@ func newClient(shared *engine, profile *wire.ClientProfile) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{engine: shared, identity: identity, accounts: make([]account, len(shared.collections))}, nil
+	client := &Client{engine: shared, accounts: &accountTable{}}
+	client.identity.Store(&clientIdentity{own: identity})
+	return client, nil
 }
 
 // Close makes c refuse new transactions. For the result of Open it also closes the
@@ -144,13 +165,22 @@ func (c *Client) GetShardCount() int { return c.engine.directory.ShardCount }
 
 // ListCollections returns the sorted names of the collections that the profile knows, or in which a user has a prefix.
 func (c *Client) ListCollections() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.engine.collections)), func(name string) bool { return !c.canSee(c.engine.collections[name]) })
+	collections := c.engine.getCatalog().collections
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(collections)), func(name string) bool { return !c.canSee(collections[name]) })
 }
 
 // CanUse reports whether c has a credential for collection, and so can send transactions and queries to it.
 func (c *Client) CanUse(collection string) bool {
-	_, err := c.findTarget(collection)
+	_, err := c.findTarget(c.engine.ctx, collection)
 	return err == nil
+}
+
+// DependsOn reports whether dependency is larger than collection, so that collection can read it.
+func (c *Client) DependsOn(collection, dependency string) bool {
+	return c.learnUntil(c.engine.ctx, func() bool {
+		target := c.engine.getCatalog().collections[collection]
+		return target != nil && target.findSuperset(c.engine.directory.ComputeCollectionID(dependency)) != nil
+	})
 }
 
 // CountInvalidReceipts returns how many answers failed verification since Open, over
@@ -163,20 +193,29 @@ func (c *Client) CountInvalidReceipts() uint64 { return c.engine.invalidReceiptC
 // If such reads wait for 2 s, c queries collection. If that had not reached position, they end with
 // ErrPositionNotReached, and c forgets position. A collection outside the profile's scope gives ErrUnknownCollection.
 func (c *Client) ObservePosition(collection string, position uint64) error {
-	target, err := c.findCollection(collection)
+	target, err := c.findCollection(c.engine.ctx, collection)
 	if err == nil && c.engine.hidden[target.ID] {
 		err = fmt.Errorf("%w %q: the profile may neither use nor read it", ErrUnknownCollection, collection)
 	}
 	if err == nil {
-		c.accounts[target.index].addClaim(target, position)
+		c.getAccount(target).addClaim(target, position)
 		c.getProfileClient().hasClaims.Store(true)
 	}
 	return err
 }
 
-func (c *Client) findCollection(name string) (*collectionState, error) {
-	if target := c.engine.collections[name]; target != nil && c.canSee(target) {
-		return target, nil
+// findKnownCollection returns nil unless c already knows the named collection.
+func (c *Client) findKnownCollection(name string) *collectionState {
+	if target := c.engine.getCatalog().collections[name]; target != nil && c.canSee(target) {
+		return target
+	}
+	return nil
+}
+
+// findCollection waits for a refresh only if c does not know the named collection.
+func (c *Client) findCollection(ctx context.Context, name string) (*collectionState, error) {
+	if c.learnCollection(ctx, name); c.findKnownCollection(name) != nil {
+		return c.findKnownCollection(name), nil
 	}
 	return nil, fmt.Errorf("%w %q: the profile has %s", ErrUnknownCollection, name, strings.Join(c.ListCollections(), ", "))
 }
@@ -201,6 +240,23 @@ func (c *Client) Submit(ctx context.Context, transaction Transaction) (*Receipt,
 // must not block. The end of ctx is noticed within about 100 ms, or 25 ms per
 // thousand transactions that are pending in the same shard of the collection.
 func (c *Client) SubmitAsync(ctx context.Context, transaction Transaction, done func(Result)) {
+	if !c.mayLearnFor(transaction) {
+		c.startAsync(ctx, transaction, done)
+		return
+	}
+	transaction.Operations = slices.Clone(transaction.Operations)
+	for index := range transaction.Operations {
+		operation := &transaction.Operations[index]
+		operation.value, operation.destinations = bytes.Clone(operation.value), slices.Clone(operation.destinations)
+	}
+	c.engine.resolvers.addResolvers(1)
+	go func() {
+		defer c.engine.resolvers.addResolvers(-1)
+		c.startAsync(ctx, transaction, done)
+	}()
+}
+
+func (c *Client) startAsync(ctx context.Context, transaction Transaction, done func(Result)) {
 	pending, err := c.newCall(ctx, transaction)
 	if err != nil {
 		done(Result{Err: &NotSentError{Cause: err}})
@@ -229,16 +285,19 @@ func (c *Client) Resolve(ctx context.Context, unknown *UnknownError) (*Receipt, 
 }
 
 // findTarget returns a collection to which c can submit.
-func (c *Client) findTarget(name string) (*collectionState, error) {
-	target, err := c.findCollection(name)
-	if err == nil && !c.identity.HasCredential(target.Collection) {
+func (c *Client) findTarget(ctx context.Context, name string) (*collectionState, error) {
+	target, err := c.findCollection(ctx, name)
+	if err == nil && !c.getIdentity().HasCredential(target.Collection) {
 		return nil, fmt.Errorf("%w %q", ErrNoCredential, target.Name)
 	}
 	return target, err
 }
 
 func (c *Client) newCall(ctx context.Context, transaction Transaction) (*call, error) {
-	target, err := c.findTarget(transaction.Collection)
+	if c.mayLearnFor(transaction) {
+		c.learnUntil(ctx, func() bool { return !c.mayLearnFor(transaction) })
+	}
+	target, err := c.findTarget(ctx, transaction.Collection)
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,7 @@ func TestClientFollowsClockEraOfLatestReply(t *testing.T) {
 				t.Fatalf("the transaction in era %d has the error %v", era, err)
 			}
 		}
-		clockEra := &cluster.client.engine.collections["maker"].clockEra
+		clockEra := &cluster.client.engine.getCatalog().collections["maker"].clockEra
 		if clockEra.observeEra(2, 1); clockEra.getLatest() != 1 {
 			t.Errorf("a late reply has set the era to %d, expected 1", clockEra.getLatest())
 		}

@@ -67,7 +67,7 @@ func checkReturnThroughAnotherSigner(t *testing.T, departs bool) {
 `).Replace(s.lotsSource)+s.lines[sourceName]+lines[0])
 		// The destination has not decided this message, and a departure cannot refund it, so no export may have it.
 		sent, signer := s.shipLot("attested").Events[0].parseSentMessage(), s.companyClients[signerID]
-		require.Value(signer.readMessageRecord(s.newContext(time.Minute), require.Value(signer.findTarget(sourceName)), channel.FormatOutboxKey(sent.Address, sent.Name)))
+		require.Value(signer.readMessageRecord(s.newContext(time.Minute), require.Value(signer.findTarget(t.Context(), sourceName)), channel.FormatOutboxKey(sent.Address, sent.Name)))
 		rejected := s.shipLot("bad")
 		if departs {
 			s.removeSigner(destinationName)
@@ -158,7 +158,7 @@ func TestNoMessageLeavesCopyThatHalfOfTheMembersHaveClosed(t *testing.T) {
 				if format.GetRules().SendsOnlyFromMajority {
 					// The executors refuse the attestation, which also binds a modified client.
 					c, sent := s.companyClients[signerID], shipment.Events[0].parseSentMessage()
-					_, err := c.readMessageRecord(s.newContext(time.Minute), require.Value(c.findTarget(pairName)), channel.FormatOutboxKey(sent.Address, sent.Name))
+					_, err := c.readMessageRecord(s.newContext(time.Minute), require.Value(c.findTarget(t.Context(), pairName)), channel.FormatOutboxKey(sent.Address, sent.Name))
 					require.ErrorIs(t, err, ErrMinorityClosure)
 				}
 			}, pairName)

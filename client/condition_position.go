@@ -19,9 +19,9 @@ func (c *Client) listPositionChecks(target *collectionState, operations []Operat
 			continue
 		}
 		if operation.collection != "" {
-			source = c.engine.collections[operation.collection] // buildBody has validated the name.
+			source = c.engine.getCatalog().collections[operation.collection] // buildBody has validated the name.
 		}
-		if operation.position <= c.accounts[source.index].position.Load() || source == target && target.Format.GetRules().RefusesUnreachedPositions {
+		if operation.position <= c.getAccount(source).position.Load() || source == target && target.Format.GetRules().RefusesUnreachedPositions {
 			continue
 		}
 		if checkIndex := slices.IndexFunc(checks, func(q Query) bool { return q.Collection == source.Name }); checkIndex >= 0 {

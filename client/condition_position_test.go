@@ -15,7 +15,7 @@ func TestUnreachedPositionIsNotSentBeforeFormat3(t *testing.T) {
 	var queryCount atomic.Uint64
 	cluster.SetQueryHandler(func(*wire.Query) *wire.QueryPage { return &wire.QueryPage{Horizon: queryCount.Add(1)} })
 	client := openClient(t, cluster)
-	target := client.engine.collections["maker"]
+	target := client.engine.getCatalog().collections["maker"]
 	target.Format, cluster.Directory.FindCollection(target.ID).Format = ledger.Format2, ledger.Format2
 	update := Transaction{Collection: "maker", Operations: []Operation{RequireUnchangedSince("a", 1), RequireUnchangedSince("b", 99), Put("b", nil)}}
 	require.ErrorIs(t, requireStatus(t, submitAsync(t.Context(), client, update), StatusNotSent).Err, ErrPositionNotReached)

@@ -112,7 +112,7 @@ func (c *collectionState) convertContract(entry *wire.ContractEntry, removedMemb
 	}
 	for index := range converted.Proposals {
 		proposal := &converted.Proposals[index]
-		for _, member := range contract.ListMembers(c.directory, c.Collection, removedMembers, addedMembers) {
+		for _, member := range contract.ListMembers(c.getDirectory(), c.Collection, removedMembers, addedMembers) {
 			if name := member.Name; digests[ledger.CompanyID(member.Company)] == proposal.Digest {
 				proposal.ApprovedBy = append(proposal.ApprovedBy, name)
 			} else {
@@ -162,7 +162,7 @@ func (c *Client) RetireContract(ctx context.Context, collection, name string) (*
 }
 
 func (c *Client) approveSource(ctx context.Context, collection string, approved Contract) (*Approval, error) {
-	target, err := c.findTarget(collection)
+	target, err := c.findTarget(ctx, collection)
 	if err != nil {
 		return nil, &NotSentError{Cause: err}
 	}
@@ -199,7 +199,7 @@ func (c *Client) approveSource(ctx context.Context, collection string, approved 
 // A collection that the profile does not know may be one, or may be created later.
 func (c *Client) checkLiteralReads(ctx context.Context, target *collectionState, approved Contract) error {
 	for _, read := range script.ListLiteralReads(approved.Name+".star", approved.Source) {
-		if _, err := target.resolveSource(read.Collection); err != nil && c.engine.collections[read.Collection] != nil && !c.isInstalled(ctx, target, approved) {
+		if _, err := target.resolveSource(read.Collection); err != nil && c.engine.getCatalog().collections[read.Collection] != nil && !c.isInstalled(ctx, target, approved) {
 			return fmt.Errorf("%s: %w", read.Position, err)
 		}
 	}
@@ -213,7 +213,7 @@ func (c *Client) isInstalled(ctx context.Context, target *collectionState, appro
 
 // ListContracts returns the contracts that are installed or proposed in collection, sorted by name.
 func (c *Client) ListContracts(ctx context.Context, collection string) ([]Contract, error) {
-	target, err := c.findTarget(collection)
+	target, err := c.findTarget(ctx, collection)
 	if err != nil {
 		return nil, err
 	}
@@ -230,7 +230,7 @@ func (c *Client) ListContracts(ctx context.Context, collection string) ([]Contra
 
 // GetContract returns the named contract with its installed source, if it has one.
 func (c *Client) GetContract(ctx context.Context, collection, name string) (*Contract, error) {
-	target, err := c.findTarget(collection)
+	target, err := c.findTarget(ctx, collection)
 	if err != nil {
 		return nil, err
 	}
@@ -260,7 +260,7 @@ func (c *Client) GetContract(ctx context.Context, collection, name string) (*Con
 
 // GetContractSource returns the source with a hexadecimal digest, if any member ever approved it in collection.
 func (c *Client) GetContractSource(ctx context.Context, collection, digest string) ([]byte, error) {
-	target, err := c.findTarget(collection)
+	target, err := c.findTarget(ctx, collection)
 	if err != nil {
 		return nil, err
 	}

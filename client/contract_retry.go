@@ -160,6 +160,12 @@ func (r *resolver) followUpgrades() (*Receipt, error) {
 			return nil, err
 		}
 		current, invalid := c.target.bindCalls(body, snapshot, latestPosition)
+		if errors.Is(invalid, ErrNotADependency) {
+			c.owner.learnUntil(r.ctx, func() bool {
+				current, invalid = c.target.bindCalls(body, snapshot, latestPosition)
+				return !errors.Is(invalid, ErrNotADependency)
+			})
+		}
 		mayHaveAged := startedAt.Sub(snapshot.requestedAt) > snapshotRefreshAge && len(snapshot.listEarlierPositions(body)) > 0
 		if (invalid != nil || mayHaveAged) && notBefore.IsZero() && snapshot.requestedAt.Before(startedAt) {
 			notBefore = startedAt
@@ -214,7 +220,7 @@ func (r *resolver) resolveWritingCalls(body *wire.Transaction, snapshot *contrac
 // The nodes reject current before it meets a fence, so only the encoding without keys can return that refusal.
 func (r *resolver) isRefusedOutsideRights(current *contract.Transaction) (bool, error) {
 	c := r.call
-	if c.hasFreshKey || c.owner.identity.FindCredential(c.target.Collection, current, time.Now()) >= 0 {
+	if c.hasFreshKey || c.owner.getIdentity().FindCredential(c.target.Collection, current, time.Now()) >= 0 {
 		return false, nil
 	}
 	use, err := r.searchShards(c.target.getAllShards())
@@ -272,7 +278,7 @@ func (r *resolver) inspectReplacedVersions(body *wire.Transaction, snapshot *con
 			mayHaveRecord = mayHaveRecord || isValid || errors.Is(invalid, ErrNotADependency)
 		case !earlier.IsReadOnly():
 			mayHaveRecord = true
-			r.wasValid = r.wasValid || c.owner.identity.FindCredential(c.target.Collection, earlier, time.Now()) >= 0
+			r.wasValid = r.wasValid || c.owner.getIdentity().FindCredential(c.target.Collection, earlier, time.Now()) >= 0
 		}
 	}
 	return mayHaveRecord, nil

@@ -46,7 +46,7 @@ func TestSourceRefundsOnlyUnattestedMessagesAfterDeparture(t *testing.T) {
 		s.requireDelivery(settled, MessageAccepted, nil)
 		attested := s.shipLot("attested")
 		sent := attested.Events[0].parseSentMessage()
-		require.Value(c.readMessageRecord(s.newContext(time.Minute), require.Value(c.findTarget(sourceName)), channel.FormatOutboxKey(sent.Address, sent.Name)))
+		require.Value(c.readMessageRecord(s.newContext(time.Minute), require.Value(c.findTarget(t.Context(), sourceName)), channel.FormatOutboxKey(sent.Address, sent.Name)))
 		beforeRemoval := s.shipLot("before the removal")
 		s.removeSigner(destinationName)
 		s.shipLot("before the closure")

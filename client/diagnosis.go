@@ -76,7 +76,7 @@ func (c *cluster) hasResponsiveOrderer() bool {
 
 // listPartners returns the names of the other members of the route's collection.
 func (t *route) listPartners() (names []string) {
-	for _, company := range t.target.directory.Companies {
+	for _, company := range t.target.getDirectory().Companies {
 		if company.ID != t.cluster.id.Company && t.target.HasRemainingMember(company.ID) {
 			names = append(names, company.Name)
 		}

@@ -168,7 +168,7 @@ func (c *Client) describeCaller(collections ...*collectionState) (caller script.
 	caller.Company = c.GetCompany()
 	for _, collection := range collections {
 		if caller.Client == "" {
-			caller.Client, caller.Roles = c.identity.DescribeCaller(collection.Collection, time.Now())
+			caller.Client, caller.Roles = c.getIdentity().DescribeCaller(collection.Collection, time.Now())
 		}
 	}
 	return caller

@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
@@ -32,15 +30,25 @@ const healthyScanInterval = 4 * scanInterval
 // from a call into a request, which waits in its route's sendQueue until the
 // creditWindow admits it, and is then signed and sent over a link.
 type engine struct {
+	// profile and directory are those at Open. The catalog has the current collections and addresses.
 	profile    *wire.ClientProfile
 	directory  *ledger.Directory
 	company    *ledger.Company
 	dial       dialFunc
 	queueLimit int64
 
-	clusters        []*cluster
-	collections     map[string]*collectionState
-	collectionsByID map[ledger.CollectionID]*collectionState
+	keyLease time.Duration
+	// ordererOffset spreads processes over the orderers. One preferred orderer per collection and
+	// shard keeps down the number of orderers that verify each bundle.
+	ordererOffset int
+
+	clusters []*cluster
+	// catalogMutex serializes the writers of catalog, and guards isCatalogFinal.
+	catalog        atomic.Pointer[catalog]
+	catalogMutex   sync.Mutex
+	isCatalogFinal bool
+	// refresher is nil, or that of the opened profile.
+	refresher *refresher
 	// hidden holds the dependencies that the profile knows, and may neither use nor read.
 	hidden transport.HiddenCollections
 
@@ -58,11 +66,11 @@ type engine struct {
 // collectionState is the engine's state for one collection.
 type collectionState struct {
 	*ledger.Collection
-	directory *ledger.Directory
-	// index is the collection's index in directory.Collections.
+	// view supersedes Collection.Supersets.
+	view atomic.Pointer[collectionView]
+	// index counts the collections that the engine had before this one.
 	index int
-	// supersets is aligned with Collection.Supersets, and routes is indexed by shard.
-	supersets       []*collectionState
+	// routes is indexed by shard.
 	routes          []*route
 	dependencyRoots submission.DependencyRoots
 	crossSession    sessionSlot
@@ -107,14 +115,14 @@ func newEngine(profile *wire.ClientProfile, settings options) (*engine, error) {
 		return nil, err
 	}
 	e := &engine{
-		profile:         profile,
-		directory:       directory,
-		company:         directory.FindCompany(ledger.CompanyID(profile.Company)),
-		dial:            settings.dial,
-		queueLimit:      int64(settings.queueLimit),
-		collections:     make(map[string]*collectionState),
-		collectionsByID: make(map[ledger.CollectionID]*collectionState),
-		workers:         newWorkerPool(),
+		profile:       profile,
+		directory:     directory,
+		company:       directory.FindCompany(ledger.CompanyID(profile.Company)),
+		dial:          settings.dial,
+		queueLimit:    int64(settings.queueLimit),
+		keyLease:      settings.keyLease,
+		ordererOffset: rand.N(directory.OrdererCount()),
+		workers:       newWorkerPool(),
 	}
 	e.pairings.workers = e.workers
 	if e.company == nil {
@@ -137,7 +145,7 @@ func newEngine(profile *wire.ClientProfile, settings options) (*engine, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	e.addCollections(settings.keyLease)
+	e.extendCatalog(profile, directory, true)
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.workers.start(runtime.GOMAXPROCS(0))
 	e.goroutines.Go(e.scanRoutes)
@@ -157,75 +165,8 @@ func (e *engine) newCluster(id ledger.ClusterID) (*cluster, error) {
 	return c, nil
 }
 
-func (e *engine) addCollections(keyLease time.Duration) {
-	// One preferred orderer per collection and shard keeps down the number of orderers
-	// that verify each bundle. The random offset spreads processes over the orderers.
-	offset := rand.N(e.directory.OrdererCount())
-	for index, collection := range e.directory.Collections {
-		target := &collectionState{Collection: collection, directory: e.directory, index: index}
-		target.key.initialize(e.profile, collection, keyLease)
-		target.answeringShard.Store(int32(rand.N(len(e.clusters))))
-		if collection.Format.GetRules().OwnsIdempotencyKeys {
-			target.observeKeyOwnership(ownershipComplete)
-		}
-		target.hasPermanentOutcomes = !collection.Format.GetRules().HasExpiringOutcomes
-		target.contracts.fetchLock = semaphore.NewWeighted(1)
-		for _, c := range e.clusters {
-			target.keyChecks = append(target.keyChecks, keyCheck{reports: make([]keyReport, len(c.links))})
-			target.routes = append(target.routes, &route{
-				target:     target,
-				cluster:    c,
-				workers:    e.workers,
-				requests:   make(map[ledger.SubmissionID]*request),
-				queue:      sendQueue{packer: packer{senders: make(map[batchKey]*sender)}},
-				window:     newCreditWindow(len(c.links)),
-				readWindow: newCreditWindow(len(c.links)),
-				selector: ordererSelector{
-					links:          c.links,
-					pings:          &c.pings,
-					preferredIndex: (offset + index) % len(c.links),
-					suspicions:     make([]suspicion, len(c.links)),
-					heldCounts:     make([]int, len(c.links)),
-				},
-			})
-		}
-		e.collections[collection.Name], e.collectionsByID[collection.ID] = target, target
-	}
-	for _, target := range e.collections {
-		for _, id := range target.Supersets {
-			target.supersets = append(target.supersets, e.collectionsByID[id])
-		}
-	}
-}
-
-// resolveSource returns the ID of the collection that an operation reads, or zero for c itself.
-// The executors would refuse a read of any other collection than a superset, but
-// only after every member of c had decrypted that collection's ID and the keys.
-func (c *collectionState) resolveSource(name string) (ledger.CollectionID, error) {
-	if name == "" || name == c.Name {
-		return 0, nil
-	}
-	for _, dependency := range c.supersets {
-		if dependency.Name == name {
-			return dependency.ID, nil
-		}
-	}
-	if !slices.ContainsFunc(c.directory.Collections, func(known *ledger.Collection) bool { return known.Name == name }) {
-		return 0, fmt.Errorf("%q cannot read %q, which the profile does not know (reissue the profile if that collection is newer): %w", c.Name, name, ErrNotADependency)
-	}
-	return 0, fmt.Errorf("%q cannot read %q: %w", c.Name, name, ErrNotADependency)
-}
-
-// findSuperset returns nil if the profile is older than the collection with the given ID.
-func (c *collectionState) findSuperset(id ledger.CollectionID) *collectionState {
-	if index, found := slices.BinarySearch(c.Supersets, id); found {
-		return c.supersets[index]
-	}
-	return nil
-}
-
 func (e *engine) visitRoutes(visit func(*route)) {
-	for _, target := range e.collections {
+	for _, target := range e.getCatalog().collections {
 		for _, current := range target.routes {
 			visit(current)
 		}
@@ -253,9 +194,13 @@ func (e *engine) scanRoutes() {
 // close closes the routes first, since only an open route or the scanning goroutine starts a link.
 func (e *engine) close() {
 	e.closeOnce.Do(func() {
+		e.catalogMutex.Lock()
+		e.isCatalogFinal = true
+		e.catalogMutex.Unlock()
 		e.visitRoutes((*route).close)
 		e.cancel()
 		e.goroutines.Wait()
+		e.refresher.waitForMerge()
 		e.workers.stop()
 		e.resolvers.waitUntilEmpty()
 	})

@@ -63,7 +63,7 @@ func (c *Client) Evaluate(ctx context.Context, selection EvaluationQuery, operat
 	if operation.kind != kindCall || operation.collection != "" || operation.err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, cmp.Or(operation.err, errors.New("only a Call can be evaluated")))
 	}
-	run, err := c.startQuery(Query{Collection: selection.Collection, Via: selection.Via}, "evaluate", "")
+	run, err := c.startQuery(ctx, Query{Collection: selection.Collection, Via: selection.Via}, "evaluate", "")
 	if err != nil {
 		return nil, err
 	}

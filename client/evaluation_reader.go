@@ -117,7 +117,7 @@ func (s *evaluationState) joinManifest(manifest *Snapshot) bool {
 func (r *evaluationReader) readContractRecords(ctx context.Context, at *uint64, keys ...string) (*Snapshot, error) {
 	selection := Query{Collection: r.source.Name, Via: r.selection.Via, At: at, readsMessages: true}
 	if cmp.Or(selection.Via, r.source.Name) != r.source.Name {
-		if selection.dependencyCredential = r.owner.identity.EncodeCredential(r.source.Collection, time.Now()); selection.dependencyCredential == nil {
+		if selection.dependencyCredential = r.owner.getIdentity().EncodeCredential(r.source.Collection, time.Now()); selection.dependencyCredential == nil {
 			return nil, &QueryError{Reason: ReasonUnauthorized, Cause: fmt.Errorf("the contracts of %q need a valid profile with that collection as a scope of its own", r.source.Name)}
 		}
 	}
@@ -196,6 +196,7 @@ func (r *evaluationReader) readRecords(ctx context.Context, program *script.Prog
 			continue
 		}
 		var err error
+		r.owner.learnCollection(ctx, name)
 		if reads[index].selection.At, err = r.findDependencyPosition(name); err != nil {
 			return nil, err
 		}

@@ -15,14 +15,14 @@ import (
 // submitForged sends encoded as a modified client would, with the statement that it holds a claim.
 func (l *simulatedLedger) submitForged(c *Client, encoded []byte) *Receipt {
 	forged := &call{
-		ctx: l.t.Context(), owner: c, target: c.engine.collections["a"], transaction: require.Value(contract.Parse(encoded)), keyClaimedAt: time.Now(),
+		ctx: l.t.Context(), owner: c, target: c.engine.getCatalog().collections["a"], transaction: require.Value(contract.Parse(encoded)), keyClaimedAt: time.Now(),
 	}
 	return require.Value(forged.waitForResult())
 }
 
 // encodeWithKey returns transaction, whose calls name version and declare only a write of key.
 func encodeWithKey(c *Client, transaction Transaction, version uint64, key string) []byte {
-	body := require.Value(buildBody(c.engine.collections["a"], transaction))
+	body := require.Value(buildBody(c.engine.getCatalog().collections["a"], transaction))
 	for call := range listCalls(body) {
 		call.Version, call.Keys, call.Written = version, [][]byte{[]byte(key)}, []bool{true}
 	}
@@ -69,7 +69,7 @@ func TestAppliedTransactionHasNoProofOfRefusal(t *testing.T) {
 				continue
 			}
 			disclosures := []Disclosure{complete}
-			if c.engine.collections["a"].getFormat() >= ledger.Format3 {
+			if c.engine.getCatalog().collections["a"].getFormat() >= ledger.Format3 {
 				// A second proof could show the refusal at the same position.
 				disclosures = append(disclosures, Disclosure{Request: true, Position: true})
 			}

@@ -21,7 +21,7 @@ func TestClientNamesFormatOnlyAfterReportsOrReplyShowIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
-				cluster.client.engine.collections["maker"].Format, cluster.ReportedFormat = ledger.Format2, test.reported
+				cluster.client.engine.getCatalog().collections["maker"].Format, cluster.ReportedFormat = ledger.Format2, test.reported
 				var formats []ledger.Format
 				cluster.SetBehavior(func(orderer *submissiontest.Orderer, received *ledger.Submission) *wire.Message {
 					formats = append(formats, received.DecodeClientFormat())

@@ -114,7 +114,7 @@ func (t *route) startKeyProbe(blocked *request) {
 
 func (r *request) sealKeyProbe(now time.Time) (*submission.Sealed, error) {
 	target := r.route.target
-	return submission.SealKeyProbe(rand.Reader, target.directory.Suite, target.Collection, r.route.cluster.id, now.Add(submissionLifetime))
+	return submission.SealKeyProbe(rand.Reader, target.getDirectory().Suite, target.Collection, r.route.cluster.id, now.Add(submissionLifetime))
 }
 
 // finishKeyProbe resumes the queue. If the probe got no key notice, the calls that waited for it end too.

@@ -175,7 +175,7 @@ func TestWriteIsNotSentWhileItsKeyCannotBeChecked(t *testing.T) {
 		l.setExecutorsPaused(0, true)
 		result := l.submitPayment(c, newPayment(key, 1))
 		expected := StatusUnknown // The claim was sent, and may reserve the key.
-		if c.engine.collections["a"].getKeyOwnership() == ownershipNone {
+		if c.engine.getCatalog().collections["a"].getKeyOwnership() == ownershipNone {
 			expected = StatusNotSent
 		}
 		if l.requireStatus(result, expected); !errors.Is(result.Err, context.DeadlineExceeded) || !strings.Contains(result.Err.Error(), "shard 0") {

@@ -11,7 +11,9 @@ import (
 // Executors refuse the query of an outcome outside the profile's scope. Any other "unauthorized" says nothing about the key.
 func TestSearchCountsOnlyRefusedQueryAsUse(t *testing.T) {
 	for _, isRefusal := range []bool{false, true} {
-		search := keySearch{resolver: &resolver{call: &call{owner: &Client{identity: &submission.Identity{}}, target: &collectionState{Collection: &ledger.Collection{}}, transaction: &contract.Transaction{}}}}
+		owner := &Client{}
+		owner.identity.Store(&clientIdentity{own: &submission.Identity{}})
+		search := keySearch{resolver: &resolver{call: &call{owner: owner, target: &collectionState{Collection: &ledger.Collection{}}, transaction: &contract.Transaction{}}}}
 		err := search.addAnswer(shardAnswer{err: &QueryError{Reason: ReasonUnauthorized, isRefusal: isRefusal}})
 		if isUsed := search.use.recordShards != 0; isUsed != isRefusal || (err == nil) != isRefusal {
 			t.Errorf("with isRefusal=%t, isUsed is %t and the error is %v", isRefusal, isUsed, err)

@@ -121,7 +121,7 @@ func (l *link) publishConnection(current connection, err error) {
 		state.connection, state.err, state.firstDialAt = current, err, time.Time{}
 	})
 	l.meter.resetEstimate()
-	for _, target := range l.engine.collections {
+	for _, target := range l.engine.getCatalog().collections {
 		target.routes[l.cluster.id.Shard].handleLinkChange(l, err != nil)
 	}
 }
@@ -151,7 +151,7 @@ func (l *link) waitForRedial(ctx context.Context, delay time.Duration, isCongest
 			return
 		case <-time.After(min(delay, maxBusyRedialDelay)):
 		}
-		for _, target := range l.engine.collections {
+		for _, target := range l.engine.getCatalog().collections {
 			if size := &target.routes[l.cluster.id.Shard].size; !isCongested && size.pendingCount.Load()+size.exemptCount.Load() > 0 {
 				return
 			}
@@ -174,7 +174,7 @@ func (l *link) serveConnection(ctx context.Context, current connection) error {
 		if message.GetPing() != nil {
 			l.meter.finishPing(time.Now())
 		}
-		target := l.engine.collectionsByID[ledger.CollectionID(message.GetCollection())]
+		target := l.engine.getCatalog().collectionsByID[ledger.CollectionID(message.GetCollection())]
 		if target == nil {
 			continue
 		}

@@ -41,7 +41,7 @@ func (l *simulatedLedger) installDependentPayer() {
 // loseUpgrade gives c the cache that it has after a restore has lost an upgrade, and has the orderers report that restart.
 // The lost version has the number of the installed one plus numberOffset, and declares another key.
 func (l *simulatedLedger) loseUpgrade(c *Client, numberOffset uint64) {
-	target := c.engine.collections["a"]
+	target := c.engine.getCatalog().collections["a"]
 	snapshot := require.Value(c.loadContracts(l.t.Context(), target, time.Now()))
 	lost := &contractVersion{ContractVersion: &wire.ContractVersion{
 		Number: snapshot.findVersion("payer", latestPosition).Number + numberOffset, Position: snapshot.position, HasFormat2Dialect: true,
@@ -68,7 +68,7 @@ func (l *simulatedLedger) stepClocksBack() {
 			}
 		})
 		c := l.openClient()
-		require.Value(c.probePosition(l.t.Context(), c.engine.collections["a"]))
+		require.Value(c.probePosition(l.t.Context(), c.engine.getCatalog().collections["a"]))
 	}
 }
 
@@ -220,7 +220,7 @@ func TestClosedUserDoesNotBlockDependencyReads(t *testing.T) {
 // While the client reconnects, the reply to a key probe replaces the orderers' reports.
 func TestReplyPositionShowsRestart(t *testing.T) {
 	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
-		c, target := cluster.client, cluster.client.engine.collections["maker"]
+		c, target := cluster.client, cluster.client.engine.getCatalog().collections["maker"]
 		position := require.Value(c.Submit(t.Context(), increment)).ID.Position
 		require.Value(c.probePosition(t.Context(), target))
 		if target.precedesRestart(position) {

@@ -41,7 +41,7 @@ func TestChannelOmitsARemovedMember(t *testing.T) {
 	t.Parallel()
 	runSupplyChain(t, ledger.Format3, 0, func(s *supplyChain) {
 		s.removeSigner(sourceName)
-		keys := require.Value(protojson.Marshal(s.companyClients[carrierID].engine.profile.Directory))
+		keys := require.Value(protojson.Marshal(s.companyClients[carrierID].engine.getCatalog().profile.Directory))
 		lines, err := s.openCurrentClient(makerID).CreateChannel("returns", ChannelEnd{sourceName, "lots"}, ChannelEnd{sharedName, "lots"}, keys)
 		if err != nil || !strings.Contains(lines[0], `"carrier"`) || strings.Contains(lines[0], `"signer"`) {
 			s.t.Errorf("the channel has the line %q and the error %v, expected the signers maker and carrier", lines[0], err)
@@ -103,10 +103,10 @@ func TestAddedMemberFindsAMessageDespiteSourcesThatItLacks(t *testing.T) {
 func TestReadOfTooManyDependenciesIsNotSent(t *testing.T) {
 	runLedger(t, ledger.Format3, func(t *testing.T, l *simulatedLedger) {
 		c := l.openClient()
-		target, wide := c.engine.collections["a"], Transaction{Collection: "a"}
+		target, wide := c.engine.getCatalog().collections["a"], Transaction{Collection: "a"}
 		for id := ledger.CollectionID(1); target.CheckReadCount(len(wide.Operations)) == nil; id++ {
 			dependency := &collectionState{Collection: &ledger.Collection{ID: id, Name: fmt.Sprint("deal", id)}}
-			target.Supersets, target.supersets = append(target.Supersets, id), append(target.supersets, dependency)
+			target.view.Store(&collectionView{target.getDirectory(), append(target.listSupersets(), dependency)})
 			wide.Operations = append(wide.Operations, GetFrom(dependency.Name, "status"))
 		}
 		if notSent, _ := errors.AsType[*NotSentError](l.submitPayment(c, wide).Err); notSent == nil || !strings.Contains(notSent.Error(), "exceed the limit of 128") {

@@ -156,5 +156,5 @@ func (c *Client) deliverMessage(ctx context.Context, message Message, mayBeSettl
 // canReadHandlerText reports whether c may see why a handler in target has refused. A delivery runs
 // with the rights of the whole profile, and the text can quote any record of target or its dependencies.
 func (c *Client) canReadHandlerText(target *collectionState) bool {
-	return c.identity.CanReadAllKeys(target.Collection) && !c.identity.IsLimitedToPrefixes(target.Collection)
+	return c.getIdentity().CanReadAllKeys(target.Collection) && !c.getIdentity().IsLimitedToPrefixes(target.Collection)
 }

@@ -18,13 +18,13 @@ import (
 // sendOnce returns the executors' result of one submission of encoded, which states a claim and names no further shard.
 // That is also what a client of v0.3.0 sends.
 func (l *simulatedLedger) sendOnce(c *Client, encoded []byte) *wire.Result {
-	target, transaction := c.engine.collections["a"], require.Value(contract.Parse(encoded))
+	target, transaction := c.engine.getCatalog().collections["a"], require.Value(contract.Parse(encoded))
 	shard, isCrossShard := transaction.Locate(ledgerShardCount)
 	draft := &submission.Draft{
 		Cluster: ledger.ClusterID{Company: 1, Shard: shard}, IsCrossShard: isCrossShard, IsKeyClaimed: true,
 		Now: time.Now(), Expiry: time.Now().Add(submissionLifetime), Transactions: []*contract.Transaction{transaction},
 	}
-	sealed := require.Value(c.identity.Seal(require.Value(submission.NewSession(rand.Reader, c.engine.directory, target.Collection)), draft))
+	sealed := require.Value(c.getIdentity().Seal(require.Value(submission.NewSession(rand.Reader, c.engine.directory, target.Collection)), draft))
 	connection := require.Value(l.dial(l.t.Context(), nil, nil, draft.Cluster.Orderer(0)))
 	require.NoError(l.t, connection.SendPaced(&wire.Message{Collection: uint64(target.ID), Body: &wire.Message_Submission{Submission: sealed.Encoded}}, 0))
 	answers := submission.ListAnswers(require.Value(connection.Receive()))
@@ -125,7 +125,7 @@ func TestFalseKeysAfterEndlessCallGetNoFinalRefusalOfAppliedTransaction(t *testi
 		l.requireApplied(c, transaction)
 		l.requireApplied(c, Transaction{Collection: "a", Operations: []Operation{Put(endless, []byte("yes"))}})
 
-		body := require.Value(buildBody(c.engine.collections["a"], transaction))
+		body := require.Value(buildBody(c.engine.getCatalog().collections["a"], transaction))
 		for index, key := range []string{endless, findKeyOnShard("false", 1)} {
 			call := body.Operations[index].GetCall()
 			call.Version, call.Keys, call.Written = 1, [][]byte{[]byte(key)}, []bool{index == 1}

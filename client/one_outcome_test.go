@@ -40,7 +40,7 @@ func TestDelayedCallOfReplacedVersionGetsAppliedReceipt(t *testing.T) {
 		l.installOversizedPayer()
 		stale, call := l.openCachingClient(), newPaymentCall(findKeyOnShard("key", 0), "")
 		searchCount := 0 // Only the search of an earlier format's outcomes asks the replying shard.
-		if require.Value(stale.GetOutcome(t.Context(), "a", "unused")); stale.engine.collections["a"].getKeyOwnership() == ownershipPartial {
+		if require.Value(stale.GetOutcome(t.Context(), "a", "unused")); stale.engine.getCatalog().collections["a"].getKeyOwnership() == ownershipPartial {
 			searchCount = 1
 		}
 		release := l.holdSubmissionsAfter(stale, 1, searchCount)
@@ -64,7 +64,7 @@ func TestRefusalByReplacedVersionIsOnlyOutcome(t *testing.T) {
 			stale, call := l.openCachingClient(), newPaymentCall(findKeyOnShard(fmt.Sprint("key", nextShard), 0), "")
 			l.installPayer(nextShard)
 			first := require.Value(stale.Submit(t.Context(), call))
-			if (first.Status == StatusApplied) != stale.engine.collections["a"].getFormat().GetRules().ChecksVersionsFirst {
+			if (first.Status == StatusApplied) != stale.engine.getCatalog().collections["a"].getFormat().GetRules().ChecksVersionsFirst {
 				t.Errorf("the call is %s, expected applied exactly if executors check its version first", first.Status)
 			}
 			for _, c := range []*Client{l.openClient(), stale} {
@@ -220,7 +220,7 @@ func TestCallFindsOutcomeOfFormat1OnAnyShard(t *testing.T) {
 	runLedger(t, ledger.Format3, func(_ *testing.T, l *simulatedLedger) {
 		l.installPayer(1)
 		c, call := l.openClient(), newPaymentCall(findKeyOnShard("key", 0), "")
-		c.engine.collections["a"].hasPermanentOutcomes = true
+		c.engine.getCatalog().collections["a"].hasPermanentOutcomes = true
 		first := l.submitForged(c, encodeWithKey(c, call, 1, findKeyOnShard("account", 1)))
 		l.installPayer(2)
 		l.requireOnlyExecution(c, call, first)

@@ -59,7 +59,7 @@ func (c *Client) GetOutcome(ctx context.Context, collection, idempotencyKey stri
 }
 
 func (c *Client) queryOutcome(ctx context.Context, collection string, idempotencyKey []byte, shards []int) (*Outcome, error) {
-	run, err := c.startQuery(Query{Collection: collection}, "outcome", "")
+	run, err := c.startQuery(ctx, Query{Collection: collection}, "outcome", "")
 	if err != nil {
 		return nil, err
 	}

@@ -130,7 +130,7 @@ func checkOverloadOrder(t *testing.T, mock *submissiontest.Cluster) {
 	var pending []<-chan Result
 	submitTransactions := func(count int) {
 		for range min(count, transactionCount-len(pending)) {
-			client := &Client{engine: root.engine, identity: root.identity, accounts: make([]account, len(root.accounts))}
+			client := copyClient(root, &accountTable{})
 			transaction := Transaction{Collection: "maker", Operations: []Operation{Add(strconv.Itoa(len(pending)), 1)}}
 			pending = append(pending, submitAsync(t.Context(), client, transaction))
 		}

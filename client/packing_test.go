@@ -10,7 +10,7 @@ import (
 func (c *simulatedCluster) newIdentities(count int) []*Client {
 	identities := make([]*Client, count)
 	for index := range identities {
-		identities[index] = &Client{engine: c.client.engine, identity: c.client.identity, accounts: c.client.accounts}
+		identities[index] = copyClient(c.client, c.client.accounts)
 	}
 	return identities
 }

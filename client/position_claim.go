@@ -32,11 +32,11 @@ func (c *Client) listClaims(target *collectionState, dependencies []*collectionS
 	if len(dependencies) == 0 || !c.getProfileClient().hasClaims.Load() {
 		return nil
 	}
-	for _, source := range target.supersets {
-		if !slices.ContainsFunc(dependencies, func(read *collectionState) bool { return read == source || source.HasSuperset(read.ID) }) {
+	for _, source := range target.listSupersets() {
+		if !slices.ContainsFunc(dependencies, func(read *collectionState) bool { return read == source || source.findSuperset(read.ID) != nil }) {
 			continue
 		}
-		a := &c.accounts[source.index]
+		a := c.getAccount(source)
 		a.claimMutex.Lock()
 		for _, claim := range [...]*positionClaim{a.openClaim, a.checkedClaim, a.probedClaim} {
 			if !a.isUnconfirmed(claim) {
@@ -82,7 +82,7 @@ func (c *Client) checkClaims(source *collectionState) {
 			return
 		case <-time.After(delay):
 		}
-		claim := c.accounts[source.index].takeUnconfirmedClaim()
+		claim := c.getAccount(source).takeUnconfirmedClaim()
 		if claim == nil {
 			return
 		}
@@ -98,7 +98,7 @@ func (c *Client) checkClaims(source *collectionState) {
 
 // fetchPosition is GetPosition, but also without a credential for source. Later reads of c see at least the result.
 func (c *Client) fetchPosition(ctx context.Context, source *collectionState) (uint64, error) {
-	if c.identity.HasCredential(source.Collection) {
+	if c.getIdentity().HasCredential(source.Collection) {
 		return c.GetPosition(ctx, source.Name)
 	}
 	return c.probePosition(ctx, source)
@@ -110,7 +110,7 @@ func (c *Client) probePosition(ctx context.Context, source *collectionState) (ui
 		return c.probeShard(ctx, source.routes[shard])
 	})
 	if err == nil {
-		a := &c.accounts[source.index]
+		a := c.getAccount(source)
 		a.claimMutex.Lock()
 		defer a.claimMutex.Unlock()
 		a.probedClaim = &positionClaim{source: source}

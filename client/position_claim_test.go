@@ -10,7 +10,7 @@ import (
 func TestProbedPositionReplacesLowerClaims(t *testing.T) {
 	runSimulated(t, func(t *testing.T, cluster *simulatedCluster) {
 		c := cluster.client
-		target, source := c.engine.collections["maker"], c.engine.collections["all"]
+		target, source := c.engine.getCatalog().collections["maker"], c.engine.getCatalog().collections["all"]
 		receipt := require.Value(c.Submit(t.Context(), Transaction{Collection: "all", Operations: []Operation{Put("k", nil)}}))
 		require.NoError(t, c.ObservePosition("all", receipt.ID.Position+1))
 		position := require.Value(c.probePosition(t.Context(), source))
@@ -19,7 +19,7 @@ func TestProbedPositionReplacesLowerClaims(t *testing.T) {
 			t.Errorf("the probe after position %d has position %d and leaves %d claims, expected a later one as the only claim",
 				receipt.ID.Position, position, len(claims))
 		}
-		if c.accounts[source.index].isCheckRunning {
+		if c.getAccount(source).isCheckRunning {
 			t.Error("the client checks a claim that the probe has confirmed")
 		}
 	})

@@ -38,7 +38,7 @@ type Evidence struct {
 // VerifyProof checks the result of Receipt.BuildProof, without contacting a node.
 // The profile must hold the keys of the company that signed it.
 func (c *Client) VerifyProof(proof []byte) (*Evidence, error) {
-	directory := c.engine.directory
+	directory := c.engine.getCatalog().directory
 	disclosed, err := submission.VerifyProof(directory, proof)
 	if err != nil {
 		return nil, fmt.Errorf("verify proof: %w", err)
@@ -69,7 +69,7 @@ func (c *Client) VerifyProof(proof []byte) (*Evidence, error) {
 // A call matches under any version of its contract, and in any spelling of its JSON arguments.
 // The proof of a refusal has no request unless the contracts had confirmed the keys of all calls.
 func (c *Client) IsProofOf(evidence *Evidence, transaction Transaction) bool {
-	target := c.engine.collections[transaction.Collection]
+	target := c.engine.getCatalog().collections[transaction.Collection]
 	if target == nil || evidence.Collection != target.Name {
 		return false
 	}

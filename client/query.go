@@ -144,7 +144,7 @@ func (c *Client) GetPosition(ctx context.Context, collection string) (uint64, er
 
 // GetAt returns the records of up to MaxGetKeys keys, in order. Without keys it returns only the position.
 func (c *Client) GetAt(ctx context.Context, selection Query, keys ...string) (*Snapshot, error) {
-	run, err := c.startQuery(selection, "get", "")
+	run, err := c.startQuery(ctx, selection, "get", "")
 	if err != nil {
 		return nil, err
 	}
@@ -172,19 +172,19 @@ func (c *Client) GetAt(ctx context.Context, selection Query, keys ...string) (*S
 // Scan yields the existing records whose key has prefix, in byte order. It reads the
 // shards in parallel and, without a Limit, several pages ahead. A prefix that contains a whole {tag} reads one shard.
 func (c *Client) Scan(ctx context.Context, selection Query, prefix string) iter.Seq2[Record, error] {
-	return iterateItems(ctx, func() (*itemSource[Record], error) { return c.startScan(selection, prefix) })
+	return iterateItems(ctx, func() (*itemSource[Record], error) { return c.startScan(ctx, selection, prefix) })
 }
 
 // GetScanPage returns one page of Scan.
 func (c *Client) GetScanPage(ctx context.Context, selection Query, prefix string) (*Page[Record], error) {
-	source, err := c.startScan(selection.limitToPage(), prefix)
+	source, err := c.startScan(ctx, selection.limitToPage(), prefix)
 	if err != nil {
 		return nil, err
 	}
 	return source.readPage(ctx)
 }
 
-func (c *Client) startScan(selection Query, prefix string) (*itemSource[Record], error) {
+func (c *Client) startScan(ctx context.Context, selection Query, prefix string) (*itemSource[Record], error) {
 	for _, bound := range []string{selection.Start, selection.End} {
 		if bound != "" && !strings.HasPrefix(bound, prefix) {
 			return nil, newInvalidQueryError(errors.New("the start and the end of a scan are whole keys, so each must begin with the prefix"))
@@ -198,7 +198,7 @@ func (c *Client) startScan(selection Query, prefix string) (*itemSource[Record],
 	if selection.IsReversed {
 		kind, start, end = kind+" reversed", end, start
 	}
-	run, err := c.startQuery(selection, kind, prefix)
+	run, err := c.startQuery(ctx, selection, kind, prefix)
 	if err == nil {
 		err = run.adoptCursorPosition()
 	}
@@ -227,20 +227,20 @@ func (c *Client) startScan(selection Query, prefix string) (*itemSource[Record],
 
 // GetHistory yields the versions of key up to the query's position, newest first.
 func (c *Client) GetHistory(ctx context.Context, selection Query, key string) iter.Seq2[Version, error] {
-	return iterateItems(ctx, func() (*itemSource[Version], error) { return c.startHistory(selection, key) })
+	return iterateItems(ctx, func() (*itemSource[Version], error) { return c.startHistory(ctx, selection, key) })
 }
 
 // GetHistoryPage returns one page of GetHistory.
 func (c *Client) GetHistoryPage(ctx context.Context, selection Query, key string) (*Page[Version], error) {
-	source, err := c.startHistory(selection.limitToPage(), key)
+	source, err := c.startHistory(ctx, selection.limitToPage(), key)
 	if err != nil {
 		return nil, err
 	}
 	return source.readPage(ctx)
 }
 
-func (c *Client) startHistory(selection Query, key string) (*itemSource[Version], error) {
-	run, err := c.startQuery(selection, "history", key)
+func (c *Client) startHistory(ctx context.Context, selection Query, key string) (*itemSource[Version], error) {
+	run, err := c.startQuery(ctx, selection, "history", key)
 	if err == nil {
 		err = run.adoptCursorPosition()
 	}

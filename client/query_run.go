@@ -44,20 +44,20 @@ type queryRun struct {
 }
 
 // startQuery checks selection. kind and argument, a key or a prefix, tell the queries of a collection apart.
-func (c *Client) startQuery(selection Query, kind, argument string) (*queryRun, error) {
+func (c *Client) startQuery(ctx context.Context, selection Query, kind, argument string) (*queryRun, error) {
 	run := &queryRun{owner: c, pageTimeout: selection.PageTimeout, subject: kind + " " + selection.Collection + " " + argument}
 	run.readsMessages, run.dependencyCredential = selection.readsMessages, selection.dependencyCredential
 	var err error
-	if run.source, err = c.findCollection(selection.Collection); err == nil {
+	if run.source, err = c.findCollection(ctx, selection.Collection); err == nil {
 		if run.target = run.source; selection.Via != "" {
-			run.target, err = c.findCollection(selection.Via)
+			run.target, err = c.findCollection(ctx, selection.Via)
 		}
 	}
 	if err == nil {
 		run.scope = query.Scope{ShardCount: c.engine.directory.ShardCount, Limit: selection.Limit}
 		run.scope.Collection, err = run.target.resolveSource(run.source.Name)
 	}
-	if err == nil && !c.identity.HasCredential(run.target.Collection) {
+	if err == nil && !c.getIdentity().HasCredential(run.target.Collection) {
 		err = fmt.Errorf("%w %q", ErrNoCredential, run.target.Name)
 	}
 	if err != nil {
@@ -214,7 +214,7 @@ func (r *queryRun) fetchAnswer(ctx context.Context, request *wire.Query) (query.
 // fetchOutcomeAnswer tries each credential. One must cover what the transaction read, which the query does not declare.
 func (r *queryRun) fetchOutcomeAnswer(ctx context.Context, request *wire.Query) (query.Answer, error) {
 	answer, err := r.fetchShardAnswer(ctx, request)
-	indexes := r.owner.identity.ListCredentials(r.target.Collection, time.Now())
+	indexes := r.owner.getIdentity().ListCredentials(r.target.Collection, time.Now())
 	for _, index := range indexes[min(1, len(indexes)):] {
 		if failure, _ := errors.AsType[*QueryError](err); failure == nil || failure.Reason != ReasonUnauthorized || failure.Cause != nil {
 			break
@@ -325,7 +325,7 @@ func (r *queryRun) convertOrigin(row *query.Row) (id ID, author Author, blockTim
 	author.Client, author.Roles = submission.ParseAuthor(string(row.Author.ClientName))
 	// An author's company is a member, and a directory has those in the descriptors of its collections.
 	author.Company = row.Author.CompanyName
-	if company := r.source.directory.FindCompany(ledger.CompanyID(row.Author.Company)); company != nil {
+	if company := r.source.getDirectory().FindCompany(ledger.CompanyID(row.Author.Company)); company != nil {
 		author.Company = company.Name
 	}
 	vector, _ := r.source.NewVector(row.Block.AddedDependencies, row.Block.DependencyPositions) // parseAnswer has checked it.

@@ -64,7 +64,7 @@ func (c *call) buildBatchKey(isCrossShard bool) batchKey {
 	}
 	return batchKey{
 		owner: c.owner, isCrossShard: isCrossShard, dependencyIDs: string(dependencyIDs), firstCredentialIndex: c.firstCredentialIndex,
-		credentialIndex:  c.owner.identity.FindCredential(c.target.Collection, c.transaction, time.Now()),
+		credentialIndex:  c.owner.getIdentity().FindCredential(c.target.Collection, c.transaction, time.Now()),
 		isFollowUp:       c.isFollowUp,
 		allowsStaleReads: len(c.dependencies) > 0 && allowsStaleReads(c.ctx),
 		isKeyClaimed:     !c.keyClaimedAt.IsZero() || c.transaction.Claim != nil,

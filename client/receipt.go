@@ -145,7 +145,7 @@ type ID struct {
 // named collection, and whether that is a dependency.
 func (id ID) GetDependencyPosition(collection string) (position uint64, found bool) {
 	for index, dependency := range id.vector.Dependencies {
-		if id.target.directory.FormatCollectionName(dependency) == collection {
+		if id.target.getDirectory().FormatCollectionName(dependency) == collection {
 			return id.vector.DependencyPositions[index], true
 		}
 	}
@@ -156,7 +156,7 @@ func (id ID) GetDependencyPosition(collection string) (position uint64, found bo
 func (id ID) GetDependencyPositions() map[string]uint64 {
 	positions := make(map[string]uint64, len(id.vector.Dependencies))
 	for index, dependency := range id.vector.Dependencies {
-		positions[id.target.directory.FormatCollectionName(dependency)] = id.vector.DependencyPositions[index]
+		positions[id.target.getDirectory().FormatCollectionName(dependency)] = id.vector.DependencyPositions[index]
 	}
 	return positions
 }
@@ -166,7 +166,7 @@ func (id ID) String() string {
 	if id.target == nil {
 		return ""
 	}
-	return id.target.directory.FormatTransactionID(id.target.Collection, id.Position, id.vector)
+	return id.target.getDirectory().FormatTransactionID(id.target.Collection, id.Position, id.vector)
 }
 
 // MarshalText returns String.
@@ -255,7 +255,7 @@ func (r *Receipt) BuildProof(disclosure Disclosure) []byte {
 func (r *Receipt) convertDisclosure(disclosure Disclosure) submission.Disclosure {
 	var dependencies []ledger.CollectionID
 	for _, dependency := range r.ID.vector.Dependencies {
-		if slices.Contains(disclosure.Dependencies, r.ID.target.directory.FormatCollectionName(dependency)) {
+		if slices.Contains(disclosure.Dependencies, r.ID.target.getDirectory().FormatCollectionName(dependency)) {
 			dependencies = append(dependencies, dependency)
 		}
 	}

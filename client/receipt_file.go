@@ -11,6 +11,6 @@ func (r *Receipt) BuildFile(disclosure Disclosure) ([]byte, error) {
 	if !r.HasProof() {
 		return nil, errors.New("the outcome is verified but has no proof, since the transaction read a dependency that is now closed")
 	}
-	content, err := json.Marshal(r.reply.BuildFile(r.ID.target.directory, r.convertDisclosure(disclosure)))
+	content, err := json.Marshal(r.reply.BuildFile(r.ID.target.getDirectory(), r.convertDisclosure(disclosure)))
 	return append(content, '\n'), err
 }

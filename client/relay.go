@@ -60,12 +60,18 @@ func (c *Client) newTransfer(collection string, record Record) *transfer {
 // The calls of report do not overlap.
 func (c *Client) Relay(ctx context.Context, report func(Message, error)) {
 	r := &relay{owner: c, ctx: ctx, report: report, isOpen: map[string]bool{}, channels: map[string]*relayQueue{}}
-	for _, name := range c.ListCollections() {
-		if target, err := c.findTarget(name); err == nil {
-			r.goroutines.Go(func() { r.followCollection(target) })
+	for isFollowed := map[string]bool{}; ctx.Err() == nil; {
+		for _, name := range c.ListCollections() {
+			if target, err := c.findTarget(ctx, name); err == nil && !isFollowed[name] {
+				isFollowed[name] = true
+				r.goroutines.Go(func() { r.followCollection(target) })
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(channelSearchInterval):
 		}
 	}
-	<-ctx.Done()
 	// No attempt starts after this.
 	r.mutex.Lock()
 	clear(r.channels)

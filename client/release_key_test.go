@@ -61,7 +61,7 @@ func TestClientLearnsReleaseKeyFromKeyCheck(t *testing.T) {
 // Only the preferred orderer answers promptly. It hides the later key, and signs the probe's answer with the retired one.
 func TestClientAwaitsKeyReportOfHonestOrderer(t *testing.T) {
 	runSimulated(t, func(t *testing.T, c *simulatedCluster) {
-		c.client.engine.collections["maker"].key.confirmedAt.Store(&time.Time{})
+		c.client.engine.getCatalog().collections["maker"].key.confirmedAt.Store(&time.Time{})
 		c.getDelay = func(ordererIndex int) time.Duration { return time.Duration(min(ordererIndex, 1)) * time.Minute }
 		c.submitWithEdit(t, nil, StatusNotSent)
 		time.Sleep(2 * time.Minute)

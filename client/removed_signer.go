@@ -23,7 +23,7 @@ var errMembersRemoved = errors.New("the collection has removed a member")
 
 // canRecordRemovals reports whether target can have removed a member, and c can then refund the messages of that signer.
 func (c *Client) canRecordRemovals(target *collectionState) bool {
-	return len(target.Committee) > 1 && target.getFormat().GetRules().RefundsAfterDeparture && c.identity.CanReadAllKeys(target.Collection)
+	return len(target.Committee) > 1 && target.getFormat().GetRules().RefundsAfterDeparture && c.getIdentity().CanReadAllKeys(target.Collection)
 }
 
 // listRemovedSigners returns the signers of source that snapshot shows as removed, if c can record that.
@@ -32,7 +32,7 @@ func (c *Client) listRemovedSigners(source installedEnd, snapshot *contractSnaps
 	if len(manifest.RemovedMembers) == 0 || !c.canRecordRemovals(target) {
 		return nil
 	}
-	return contract.ListNonmemberSigners(source.End, contract.ListMembers(target.directory, target.Collection, manifest.RemovedMembers, manifest.AddedMembers))
+	return contract.ListNonmemberSigners(source.End, contract.ListMembers(target.getDirectory(), target.Collection, manifest.RemovedMembers, manifest.AddedMembers))
 }
 
 // hasOnlyRemovedSigners uses the cached contracts, which have source.

@@ -22,7 +22,7 @@ func (s *supplyChain) queryAttestation(shipment *Receipt) bool {
 	c, sent := s.companyClients[signerID], shipment.Events[0].parseSentMessage()
 	key := channel.FormatOutboxKey(sent.Address, sent.Name)
 	shard := uint32(ledger.ComputeShard(key, c.engine.directory.ShardCount))
-	return len(require.Value(c.readMessagePage(s.newContext(time.Minute), require.Value(c.findTarget(sourceName)), shard, [][]byte{key}))) > 0
+	return len(require.Value(c.readMessagePage(s.newContext(time.Minute), require.Value(c.findTarget(s.newContext(time.Minute), sourceName)), shard, [][]byte{key}))) > 0
 }
 
 // The other members may lack the block of the signer's last query, so only a marker from an earlier block permits an attestation.
@@ -79,12 +79,12 @@ func TestLongRunningClientReportsRefundAfterRemoval(t *testing.T) {
 	t.Parallel()
 	runSupplyChain(t, ledger.CurrentFormat, 0, func(s *supplyChain) {
 		shipment := s.shipLot("lot")
-		stale := require.Value(s.companyClients[makerID].findTarget(sourceName)).contracts.snapshot.Load()
+		stale := require.Value(s.companyClients[makerID].findTarget(t.Context(), sourceName)).contracts.snapshot.Load()
 		s.removeSigner(sourceName)
 		require.Value(s.companyClients[carrierID].DeliverMessages(s.newContext(time.Minute), shipment))
 		// The fixture has replaced the client, whose connections do not survive the update.
 		maker := s.companyClients[makerID]
-		require.Value(maker.findTarget(sourceName)).contracts.snapshot.Store(stale)
+		require.Value(maker.findTarget(t.Context(), sourceName)).contracts.snapshot.Store(stale)
 		if messages := require.Value(maker.DeliverMessages(s.newContext(time.Minute), shipment)); messages[0].Status != MessageRejected {
 			s.t.Errorf("the message is %s, expected rejected", messages[0].Status)
 		}

@@ -119,7 +119,7 @@ func (r *request) seal() {
 	} else {
 		r.format = r.route.target.getFormat()
 		draft := r.buildDraft(now)
-		r.sealed, err = r.owner.identity.Seal(session, &draft)
+		r.sealed, err = r.owner.getIdentity().Seal(session, &draft)
 	}
 	if err != nil {
 		abandonCalls(r.calls, err)
@@ -153,7 +153,7 @@ func (r *request) buildDraft(now time.Time) submission.Draft {
 // common. The envelope is clear, so it names nothing but supersets. A minimum also declares the read, so it may be zero.
 func (r *request) listMinimums() (minimums []*wire.MinimumPosition) {
 	for _, dependency := range r.calls[0].dependencies {
-		position := r.owner.accounts[dependency.index].position.Load()
+		position := r.owner.getAccount(dependency).position.Load()
 		for _, pending := range r.calls {
 			for _, claim := range pending.claims {
 				if claim.source == dependency {

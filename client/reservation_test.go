@@ -26,7 +26,7 @@ func TestLargeReadsAreRetriedOnlyUntilTheirSizeIsKnown(t *testing.T) {
 		}
 	}
 	next := require.Value(client.newCall(t.Context(), Transaction{Collection: "maker", Operations: []Operation{Get("document")}}))
-	route := client.engine.collections["maker"].routes[0]
+	route := client.engine.getCatalog().collections["maker"].routes[0]
 	route.mutex.Lock()
 	defer route.mutex.Unlock()
 	if reservedBytes := route.sizer.chooseReservation(getResultShape(next.transaction)); reservedBytes < len(value) {

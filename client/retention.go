@@ -11,12 +11,12 @@ import (
 // AdvanceRetention lets the nodes delete what the retention of collection, or of one of its dependencies, has passed.
 // It reads each dependency, and then causes a checkpoint within 10 s. It changes no record.
 func (c *Client) AdvanceRetention(ctx context.Context, collection string) error {
-	target, err := c.findTarget(collection)
+	target, err := c.findTarget(ctx, collection)
 	if err != nil {
 		return err
 	}
 	var readErr error
-	for _, dependency := range target.supersets {
+	for _, dependency := range target.listSupersets() {
 		_, err := c.GetAt(ctx, Query{Collection: dependency.Name, Via: collection})
 		if failure, found := errors.AsType[*QueryError](err); !found || failure.Reason != ReasonDependencyClosed && failure.Reason != ReasonDependencyPending {
 			readErr = errors.Join(readErr, err)

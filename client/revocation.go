@@ -35,8 +35,9 @@ func (c *Client) SubmitRevocations(ctx context.Context, path string) ([]Revocati
 	if err := c.checkRevocations(file); err != nil {
 		return nil, fmt.Errorf("revocations %s: %w", path, err)
 	}
+	c.LearnCollections(ctx)
 	var known []*ledger.Collection
-	for _, collection := range c.engine.collections {
+	for _, collection := range c.engine.getCatalog().collections {
 		known = append(known, collection.Collection)
 	}
 	names, isComplete := submission.ListRevocationCollections(file, known)
@@ -69,7 +70,7 @@ func (c *Client) checkRevocations(file *wire.RevocationFile) error {
 			return err
 		case !submission.IsRevocationBy(c.engine.company, revocation):
 			return fmt.Errorf("the file was altered, or is not from %q, the profile's company", c.GetCompany())
-		case c.identity.IsNamedIn(revocation):
+		case c.getIdentity().IsNamedIn(revocation):
 			return errors.New("the file revokes this profile, which could then not finish; use another")
 		}
 	}
@@ -77,7 +78,7 @@ func (c *Client) checkRevocations(file *wire.RevocationFile) error {
 }
 
 func (c *Client) submitRevocations(ctx context.Context, collection string, revocations []*wire.SignedRevocation) (receipt *Receipt, err error) {
-	target, err := c.findTarget(collection)
+	target, err := c.findTarget(ctx, collection)
 	if err != nil {
 		return nil, &NotSentError{Cause: err}
 	}
@@ -98,5 +99,5 @@ func (c *Client) GetExpiry() (credentialEnd, certificateEnd time.Time) {
 	if certificate, err := x509.ParseCertificate(c.engine.profile.Tls.GetCertificate()); err == nil {
 		certificateEnd = certificate.NotAfter
 	}
-	return c.getProfileClient().identity.GetExpiry(), certificateEnd
+	return c.getProfileClient().getIdentity().GetExpiry(), certificateEnd
 }

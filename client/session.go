@@ -19,7 +19,7 @@ func (s *sessionSlot) getSession(target *collectionState) (*submission.Session, 
 	if session := s.current.Load(); session != nil && session.Key.Epoch == key.Epoch {
 		return session, nil
 	}
-	session, err := submission.NewSessionWithKey(rand.Reader, target.directory, target.Collection, key)
+	session, err := submission.NewSessionWithKey(rand.Reader, target.getDirectory(), target.Collection, key)
 	if err != nil {
 		return nil, err
 	}

@@ -60,7 +60,7 @@ func runSimulated(t *testing.T, test func(*testing.T, *simulatedCluster)) {
 		time.Sleep(time.Until(startTime.Round(0)))
 		c := &simulatedCluster{Cluster: mock, getDelay: func(int) time.Duration { return 0 }}
 		c.client = openClient(t, mock, func(o *options) { o.dial = c.dial })
-		c.client.engine.collections["maker"].routes[0].selector.preferredIndex = 0
+		c.client.engine.getCatalog().collections["maker"].routes[0].selector.preferredIndex = 0
 		test(t, c)
 	})
 }
@@ -170,4 +170,11 @@ func (c *simulatedCluster) runLoad(t *testing.T, duration time.Duration) (maxLat
 	pending.Wait()
 	c.runLocked(func() { submissionCounts = c.submissionCounts })
 	return slices.Max(latencies), submissionCounts
+}
+
+// copyClient returns another client with the engine and the credentials of original.
+func copyClient(original *Client, accounts *accountTable) *Client {
+	copied := &Client{engine: original.engine, accounts: accounts}
+	copied.identity.Store(original.identity.Load())
+	return copied
 }

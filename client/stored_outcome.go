@@ -14,7 +14,7 @@ import (
 // ReasonHistoryPruned if a retention has reduced it. Without an outcome it returns the error unknown.
 func (r *resolver) findStoredOutcome(unknown error) (*Receipt, error) {
 	c := r.call
-	if c.owner.identity.IsLimitedToPrefixes(c.target.Collection) || !c.target.getFormat().GetRules().OwnsIdempotencyKeys {
+	if c.owner.getIdentity().IsLimitedToPrefixes(c.target.Collection) || !c.target.getFormat().GetRules().OwnsIdempotencyKeys {
 		return nil, unknown // The query would omit the values, or no claim could identify the outcome.
 	}
 	use, err := r.searchShards(c.target.getAllShards())

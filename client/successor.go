@@ -7,10 +7,10 @@ func (c *Client) OpenSuccessor(profilePath string, opts ...Option) (*Client, err
 	if err != nil {
 		return nil, err
 	}
-	for name, target := range c.engine.collections {
-		if next := successor.engine.collections[name]; next != nil && next.GenesisHash == target.GenesisHash {
-			own := &c.accounts[target.index]
-			own.successor.Store(&successor.accounts[next.index])
+	for name, target := range c.engine.getCatalog().collections {
+		if next := successor.engine.getCatalog().collections[name]; next != nil && next.GenesisHash == target.GenesisHash {
+			own := c.getAccount(target)
+			own.successor.Store(successor.getAccount(next))
 			own.observePosition(own.position.Load())
 		}
 	}

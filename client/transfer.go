@@ -222,11 +222,11 @@ func (t *transfer) setFinalStatus(received *wire.MessageRecord) {
 // lookUpSettlement sets a final status if the source has settled the message. It needs no installed channel and no attestation.
 func (t *transfer) lookUpSettlement(ctx context.Context) (isSettled bool, _ error) {
 	c := t.owner
-	target, err := c.findTarget(t.Collection)
+	target, err := c.findTarget(ctx, t.Collection)
 	if err != nil {
 		return false, err
 	}
-	if !c.identity.CanReadAllKeys(target.Collection) {
+	if !c.getIdentity().CanReadAllKeys(target.Collection) {
 		t.Status = MessageSent
 		return true, nil
 	}
@@ -259,7 +259,7 @@ func (t *transfer) isSendingEnd(end *channel.End) bool {
 
 // findSource returns the sending end, and sets t.Channel.
 func (t *transfer) findSource(ctx context.Context) (source installedEnd, err error) {
-	target, err := t.owner.findTarget(t.Collection)
+	target, err := t.owner.findTarget(ctx, t.Collection)
 	if err == nil {
 		source, err = t.owner.findEnd(ctx, target, t.isSendingEnd)
 	}

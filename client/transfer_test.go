@@ -164,7 +164,7 @@ func TestMinorityCopyAttestsNothingFromFormat4(t *testing.T) {
 			s.removeSigner(sourceName)
 			s.closeCollection(sourceName, signerID)
 			c := s.companyClients[signerID]
-			found, err := c.readMessageRecord(s.newContext(time.Minute), require.Value(c.findTarget(sourceName)), channel.FormatOutboxKey(sent.Address, sent.Name))
+			found, err := c.readMessageRecord(s.newContext(time.Minute), require.Value(c.findTarget(t.Context(), sourceName)), channel.FormatOutboxKey(sent.Address, sent.Name))
 			if isAttested := found.attestation != nil; isAttested != (format == ledger.Format3) || !isAttested && !errors.Is(err, ErrMinorityClosure) {
 				t.Errorf("the record is attested: %t, with the error %v", isAttested, err)
 			}
@@ -177,7 +177,7 @@ func TestFirstBlockOfTermAttestsNothing(t *testing.T) {
 	t.Parallel()
 	runSupplyChain(t, ledger.Format4, 0, func(s *supplyChain) {
 		sent, c := s.shipLot("lot").Events[0].parseSentMessage(), s.companyClients[signerID]
-		collection, target := s.world.FindCollection(sourceName), require.Value(c.findTarget(sourceName))
+		collection, target := s.world.FindCollection(sourceName), require.Value(c.findTarget(t.Context(), sourceName))
 		isFirstInTerm := false
 		// Each round drops the leader's proposals, so that the next leader's first block may have the query.
 		for round := 0; round < 8 && !isFirstInTerm; round++ {

@@ -22,15 +22,22 @@ type User struct {
 // WithUser returns a client that acts for user, with the user's own idempotency keys. Executors enforce the limits of both
 // the user and c's profile, which must have been issued with --serve-users. A user cannot approve contracts.
 //
-// The result shares c's connections and observed positions, and needs no Close. WithUser contacts no node.
+// The result shares c's connections and observed positions, and needs no Close. WithUser contacts no node,
+// unless a prefix names a collection that the profile may have yet to learn.
 func (c *Client) WithUser(user User) (*Client, error) {
-	shared := c.engine
-	grants, err := submission.ParseGrants(shared.directory.Parameters, user.Read, user.Write, func(id ledger.CollectionID) bool {
-		return shared.collectionsByID[id] != nil && !shared.hidden[id]
-	})
-	derived := &Client{engine: shared, accounts: c.accounts, parent: c, grants: grants}
+	derived := &Client{engine: c.engine, accounts: c.accounts, parent: c, user: &wire.User{Name: user.Name, Roles: user.Roles}}
+	parseGrants := func() (err error) {
+		derived.user.Grants, err = submission.ParseGrants(c.engine.directory.Parameters, user.Read, user.Write, func(id ledger.CollectionID) bool {
+			return c.engine.getCatalog().collectionsByID[id] != nil && !c.engine.hidden[id]
+		})
+		return err
+	}
+	err := parseGrants()
+	if err != nil && c.learnUntil(c.engine.ctx, func() bool { return parseGrants() == nil }) {
+		err = nil
+	}
 	if err == nil {
-		derived.identity, err = c.identity.DeriveUser(shared.directory, &wire.User{Name: user.Name, Roles: user.Roles, Grants: grants})
+		err = derived.deriveIdentity(c.getIdentity())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("user %.80q: %w", user.Name, err)
@@ -38,12 +45,34 @@ func (c *Client) WithUser(user User) (*Client, error) {
 	return derived, nil
 }
 
+// clientIdentity is a client's credentials. For a user, source is the profile's identity from which they derive.
+type clientIdentity struct{ own, source *submission.Identity }
+
+func (c *Client) deriveIdentity(source *submission.Identity) error {
+	derived, err := source.DeriveUser(c.engine.getCatalog().directory, c.user)
+	if err == nil {
+		c.identity.Store(&clientIdentity{own: derived, source: source})
+	}
+	return err
+}
+
+// getIdentity returns c's current credentials. A later result has each of them, or a wider one, at the same index.
+func (c *Client) getIdentity() *submission.Identity {
+	if current := c.identity.Load(); c.parent != nil {
+		// A failure, such as a credential above the size limit, leaves the user with the earlier collections.
+		if source := c.parent.getIdentity(); source != current.source && c.deriveIdentity(source) != nil {
+			c.identity.Store(&clientIdentity{own: current.own, source: source})
+		}
+	}
+	return c.identity.Load().own
+}
+
 // canSee reports whether c may learn that target exists.
 func (c *Client) canSee(target *collectionState) bool {
 	if c.parent == nil {
 		return true
 	}
-	_, isGranted := submission.SelectGrants(c.grants, target.Collection)
+	_, isGranted := submission.SelectGrants(c.user.Grants, target.Collection)
 	return isGranted
 }
 

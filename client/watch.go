@@ -27,21 +27,21 @@ type Change struct {
 // those writes. It waits for more until ctx ends, or until selection.At or Limit.
 // A new call after the ID.Position of the last change resumes without gap or duplicate.
 func (c *Client) Watch(ctx context.Context, selection Query, prefix string, after uint64) iter.Seq2[Change, error] {
-	return iterateItems(ctx, func() (*itemSource[Change], error) { return c.startFeed(selection, prefix, after) })
+	return iterateItems(ctx, func() (*itemSource[Change], error) { return c.startFeed(ctx, selection, prefix, after) })
 }
 
 // GetChangePage returns one page of Watch, without waiting for changes. selection.Cursor
 // replaces after. The page's Cursor is empty only once the feed has reached selection.At.
 func (c *Client) GetChangePage(ctx context.Context, selection Query, prefix string, after uint64) (*Page[Change], error) {
-	source, err := c.startFeed(selection.limitToPage(), prefix, after)
+	source, err := c.startFeed(ctx, selection.limitToPage(), prefix, after)
 	if err != nil {
 		return nil, err
 	}
 	return source.readPage(ctx)
 }
 
-func (c *Client) startFeed(selection Query, prefix string, after uint64) (*itemSource[Change], error) {
-	run, err := c.startQuery(selection, "feed", prefix)
+func (c *Client) startFeed(ctx context.Context, selection Query, prefix string, after uint64) (*itemSource[Change], error) {
+	run, err := c.startQuery(ctx, selection, "feed", prefix)
 	if err != nil {
 		return nil, err
 	}

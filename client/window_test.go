@@ -25,7 +25,7 @@ func TestWindowFollowsTheBudgetOfBlocks(t *testing.T) {
 		}
 		var pending []<-chan Result
 		for range transactionCount {
-			client := &Client{engine: c.client.engine, identity: c.client.identity, accounts: c.client.accounts}
+			client := copyClient(c.client, c.client.accounts)
 			pending = append(pending, submitAsync(t.Context(), client, increment))
 			time.Sleep(simulatedLatency / (3 * resultsPerBlock))
 		}

@@ -173,15 +173,22 @@ func newClientCommand() *cobra.Command {
 	var client provision.ClientSpec
 	var scopes []string
 	var outputPath string
+	var isFixed bool
 	issue := newDirectoryCommand("issue", "Write the profile of a new client", func(directory *company.Directory) (string, error) {
 		for _, scope := range scopes {
 			client.Scopes = append(client.Scopes, company.ParseScope(scope))
 		}
-		return "Wrote " + outputPath, directory.IssueClient(client, outputPath)
+		client.Follows = !isFixed && !client.NamesCollection()
+		text := "Wrote " + outputPath + "\nIt will learn no later collection."
+		if client.Follows {
+			text = "Wrote " + outputPath + "\nIt will learn every later collection, until you revoke it or issue another profile with its name."
+		}
+		return text, directory.IssueClient(client, outputPath)
 	})
 	addRequiredFlag(issue, &client.Name, "name", "the client's `name`, which its collections' members see")
 	addRequiredFlag(issue, &outputPath, "output", "new profile `file`")
-	issue.Flags().StringArrayVar(&scopes, "scope", nil, "allow only `COLLECTION[:DEPENDENCY,...]`; repeatable (default: all of the company's current collections)")
+	issue.Flags().StringArrayVar(&scopes, "scope", nil, "allow only `COLLECTION[:DEPENDENCY,...]`; repeatable (default: all of the company's collections)")
+	issue.Flags().BoolVar(&isFixed, "current-collections", false, "allow no later collection")
 	issue.Flags().BoolVar(&client.ReadOnly, "read-only", false, "allow no writes")
 	issue.Flags().StringArrayVar(&client.Roles, "role", nil, "a `label` that contracts see in ctx.roles; repeatable")
 	issue.Flags().StringArrayVar(&client.Readable, "read", nil, "allow reading the keys under `COLLECTION:PREFIX`, and no others; repeatable")

@@ -39,6 +39,10 @@ func formatClients(clients []company.IssuedClient) (string, error) {
 		return moment.Format(time.DateOnly)
 	}
 	rows := []string{"NAME\tACCESS\tSCOPE\tROLE\tISSUED\tEXPIRES\tREVOKED\tKEY"}
+	isFollower := map[string]bool{}
+	for _, client := range company.ListFollowers(clients, time.Now()) {
+		isFollower[client.Key] = true
+	}
 	for _, client := range clients {
 		access := "read-write"
 		if client.ReadOnly {
@@ -51,6 +55,9 @@ func formatClients(clients []company.IssuedClient) (string, error) {
 		}
 		if client.ServesUsers {
 			access += ",users"
+		}
+		if isFollower[client.Key] {
+			access += ",follows"
 		}
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%q\t%s\t%s\t%s\t%s", cmp.Or(client.Name, "?"), access, cmp.Or(strings.Join(client.Scopes, " "), "*"),
 			client.Role, formatDate(client.IssuedAt), formatDate(client.ExpiresAt), formatDate(client.RevokedAt), client.Key))

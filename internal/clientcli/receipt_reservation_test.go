@@ -11,12 +11,12 @@ func TestReceiptPathIsReservedUntilSaved(t *testing.T) {
 	directory := t.TempDir()
 	options := Options{ReceiptPath: filepath.Join(directory, "receipt.json")}
 	for range 2 {
-		save, err := prepareReceiptFile(options, "a")
+		save, err := prepareReceiptFile(nil, options, "a")
 		if err != nil {
 			t.Fatal(err)
 		}
 		for range 2 {
-			if _, err := prepareReceiptFile(options, "a"); err == nil || !strings.Contains(err.Error(), "another process") {
+			if _, err := prepareReceiptFile(nil, options, "a"); err == nil || !strings.Contains(err.Error(), "another process") {
 				t.Fatalf("a concurrent command got the error %v, expected a refusal", err)
 			}
 		}

@@ -7,30 +7,12 @@ import (
 
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/clientjson"
-	"pinegate.example/cordon/internal/crypto"
-	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/durable"
 )
 
-// checkDependencyNames requires that collection depends on each of names.
-func (o *Options) checkDependencyNames(collection string, names []string) error {
-	if len(names) == 0 {
-		return nil
-	}
-	profile, err := o.loadProfile()
-	if err != nil {
-		return err
-	}
-	directory, err := ledger.NewDirectory(profile.Directory, crypto.NewSuite())
-	if err != nil {
-		return err
-	}
-	return clientjson.CheckDisclosedDependencies(directory, collection, names)
-}
-
 // prepareReceiptFile reserves the file that options name, so that a wrong path or disclosure
 // fails before the transaction is sent. The result creates the file, unless receipt is nil, and ends the reservation.
-func prepareReceiptFile(options Options, collection string) (save func(receipt *client.Receipt) error, err error) {
+func prepareReceiptFile(ledger *client.Client, options Options, collection string) (save func(receipt *client.Receipt) error, err error) {
 	if options.ReceiptPath == "" {
 		if options.Disclosure != nil {
 			return nil, errors.New("--disclose needs --receipt FILE")
@@ -39,7 +21,7 @@ func prepareReceiptFile(options Options, collection string) (save func(receipt *
 	}
 	disclosure, err := clientjson.ParseDisclosure(options.Disclosure)
 	if err == nil {
-		err = options.checkDependencyNames(collection, disclosure.Dependencies)
+		err = clientjson.CheckDisclosedDependencies(ledger, collection, disclosure.Dependencies)
 	}
 	if err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ func AdvanceRetention(ctx context.Context, stdout io.Writer, options Options) er
 		return err
 	}
 	defer ledger.Close()
+	ledger.LearnCollections(ctx)
 	failureCount := 0
 	for _, collection := range ledger.ListCollections() {
 		collectionContext, cancel := context.WithTimeout(ctx, options.Timeout)

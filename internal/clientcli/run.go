@@ -138,7 +138,7 @@ func RunTransaction(ctx context.Context, stdout, stderr io.Writer, options Optio
 		return err
 	}
 	defer ledger.Close()
-	saveReceipt, err := prepareReceiptFile(options, collection)
+	saveReceipt, err := prepareReceiptFile(ledger, options, collection)
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"pinegate.example/cordon/client"
-	"pinegate.example/cordon/internal/ledger"
 )
 
 // CollectionPosition is one entry of a transaction ID.
@@ -76,10 +75,9 @@ func ParseDisclosure(parts []string) (disclosure client.Disclosure, err error) {
 }
 
 // CheckDisclosedDependencies requires that collection depends on each of names.
-func CheckDisclosedDependencies(directory *ledger.Directory, collection string, names []string) error {
+func CheckDisclosedDependencies(ledger *client.Client, collection string, names []string) error {
 	for _, name := range names {
-		target := directory.FindCollection(directory.ComputeCollectionID(collection))
-		if target == nil || !target.HasSuperset(directory.ComputeCollectionID(name)) {
+		if !ledger.DependsOn(collection, name) {
 			return fmt.Errorf("disclose names %q, on which %q does not depend", name, collection)
 		}
 	}

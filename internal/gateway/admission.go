@@ -24,7 +24,7 @@ func (e *exchange) findWaitGroup(isStream bool) waitGroup {
 		keys = []string{prefix}
 	}
 	for _, key := range keys {
-		group.shards |= 1 << ledger.ComputeShard([]byte(key), e.directory.ShardCount)
+		group.shards |= 1 << ledger.ComputeShard([]byte(key), e.ledger.GetShardCount())
 	}
 	return group
 }

@@ -14,16 +14,13 @@ import (
 
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/config"
-	"pinegate.example/cordon/internal/crypto"
-	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
 
 // openedProfile is one version of the gateway's profile.
 type openedProfile struct {
-	content   *wire.ClientProfile
-	ledger    *client.Client
-	directory *ledger.Directory
+	content *wire.ClientProfile
+	ledger  *client.Client
 	// rights has the encoded credentials, without the key and the validity period that a renewal changes.
 	rights    []string
 	readiness readiness
@@ -169,9 +166,6 @@ func (p *openedProfile) reopenProfile(path string) (next *openedProfile, err err
 	next = &openedProfile{}
 	if next.content, err = config.LoadClientProfile(path); err != nil || p != nil && proto.Equal(p.content, next.content) {
 		return p, err
-	}
-	if next.directory, err = ledger.NewDirectory(next.content.Directory, crypto.NewSuite()); err != nil {
-		return nil, fmt.Errorf("profile %s: %w", path, err)
 	}
 	for _, signed := range next.content.Credentials {
 		var credential wire.Credential

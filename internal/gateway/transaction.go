@@ -144,7 +144,7 @@ func (e *exchange) parseDisclosure() (*client.Disclosure, error) {
 	}
 	disclosure, err := clientjson.ParseDisclosure(strings.Split(e.parameters.Get("disclose"), ","))
 	if err == nil {
-		err = clientjson.CheckDisclosedDependencies(e.directory, e.collection, disclosure.Dependencies)
+		err = clientjson.CheckDisclosedDependencies(e.ledger, e.collection, disclosure.Dependencies)
 	}
 	if err != nil {
 		return nil, newProblem(codeInvalidRequest, "%v", err)

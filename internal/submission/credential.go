@@ -18,11 +18,20 @@ const MaxCredentialBytes = 8 << 10
 
 // IssueCredential signs credential with its company's authority key.
 func IssueCredential(authority crypto.Signer, credential *wire.Credential) *wire.SignedCredential {
-	encoded := wire.Encode(credential)
+	frame := frameCredential
 	if len(credential.ProtoReflect().GetUnknown()) > 0 { // See SetPermissions.
-		return &wire.SignedCredential{Credential: encoded, Signature: append(authority.Sign(framePermissions(encoded)), permissionsMarker)}
+		frame = framePermissions
 	}
-	return &wire.SignedCredential{Credential: encoded, Signature: authority.Sign(frameCredential(encoded))}
+	return AttachSignature(credential, authority.Sign(frame(wire.Encode(credential))))
+}
+
+// AttachSignature returns the result of IssueCredential whose Signature starts with the crypto.SignatureSize bytes of signature.
+func AttachSignature(credential *wire.Credential, signature []byte) *wire.SignedCredential {
+	signed := &wire.SignedCredential{Credential: wire.Encode(credential), Signature: bytes.Clone(signature)}
+	if len(credential.ProtoReflect().GetUnknown()) > 0 {
+		signed.Signature = append(signed.Signature, permissionsMarker)
+	}
+	return signed
 }
 
 // VerifyCredential returns the content of signed, or nil unless the authority of its company has signed it.

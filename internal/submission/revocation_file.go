@@ -39,6 +39,8 @@ func ListRevocationCollections(file *wire.RevocationFile, known []*ledger.Collec
 		expected := computeCollectionDigest(file, collection)
 		if slices.ContainsFunc(file.CollectionDigests, func(digest []byte) bool { return bytes.Equal(digest, expected) }) {
 			covered, names = append(covered, collection), append(names, collection.Name)
+		} else if file.CoversLaterCollections {
+			names = append(names, collection.Name)
 		}
 	}
 	slices.Sort(names)

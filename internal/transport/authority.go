@@ -121,16 +121,13 @@ func (a *Authority) IssueNode(
 }
 
 // IssueClient returns a TLS identity for the client with the public key signingKey. company must be the authority's.
-// Unless scope is empty, orderers let that client learn the positions of only those collections.
 func (a *Authority) IssueClient(
-	random io.Reader, company ledger.CompanyID, name string, signingKey []byte, now time.Time, scope ...ledger.CollectionID,
+	random io.Reader, company ledger.CompanyID, name string, signingKey []byte, now time.Time, scope ClientScope,
 ) (*wire.TlsIdentity, error) {
 	issuer := *a
 	issuer.Lifetime = 0 // A client's credential has its own lifetime.
 	template := newLeafTemplate(formatIdentity(ledger.NewClientID(company, 0)), name)
-	if len(scope) > 0 {
-		template.Subject.OrganizationalUnit = []string{formatClientScope(scope)}
-	}
+	template.Subject.OrganizationalUnit = scope.formatUnits()
 	if a.Suspension != nil && !a.Suspension.IsLifted {
 		template.Subject.SerialNumber = formatExemption(a.Suspension)
 	}

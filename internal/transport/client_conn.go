@@ -82,6 +82,13 @@ func dialOrdererSession(ctx context.Context, profile *wire.ClientProfile, authen
 // GetWireVersion returns the version that the connection has negotiated.
 func (c *ClientConn) GetWireVersion() wire.ProtocolVersion { return c.session.getWireVersion() }
 
+// GetRevision returns that of the orderer's last update, which its certificate names, and when that update was written.
+func (c *ClientConn) GetRevision() (revision uint64, issuedAt time.Time) {
+	certificate := c.session.getCertificate()
+	revision, _ = findCertificateRevision(certificate)
+	return revision, certificate.NotBefore.Add(certificateBackdating)
+}
+
 // Send encodes and queues message without blocking. Messages that are queued
 // during one write share the next. After an error, message was not sent. Send is
 // safe for concurrent use.

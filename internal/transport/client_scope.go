@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
@@ -15,15 +16,37 @@ import (
 // submission, and that of a dependency in whether a minimum is admitted. A client's certificate therefore lists the
 // collections that its credentials may use or read.
 
-// clientScopePrefix begins the organizational unit with the hexadecimal IDs of those collections.
-const clientScopePrefix = "collections"
+// These begin the organizational units with the hexadecimal IDs of ClientScope.Collections, and with FollowsUntil in Unix seconds.
+const clientScopePrefix, followsPrefix = "collections", "follows "
 
-func formatClientScope(collections []ledger.CollectionID) string {
-	unit := []byte(clientScopePrefix)
-	for _, id := range collections {
-		unit = fmt.Appendf(unit, " %x", uint64(id))
+// ClientScope is the collections whose positions a client may learn. The zero value allows all.
+type ClientScope struct {
+	Collections []ledger.CollectionID
+	// FollowsUntil is zero, or the end of the credentials of a client that may also use later collections.
+	FollowsUntil time.Time
+}
+
+func (s ClientScope) formatUnits() (units []string) {
+	if len(s.Collections) > 0 {
+		unit := []byte(clientScopePrefix)
+		for _, id := range s.Collections {
+			unit = fmt.Appendf(unit, " %x", uint64(id))
+		}
+		units = append(units, string(unit))
 	}
-	return string(unit)
+	if !s.FollowsUntil.IsZero() {
+		units = append(units, followsPrefix+strconv.FormatInt(s.FollowsUntil.Unix(), 10))
+	}
+	return units
+}
+
+// IsFollowing reports whether the client with certificate may use later collections at now.
+func IsFollowing(certificate *x509.Certificate, now time.Time) bool {
+	return slices.ContainsFunc(certificate.Subject.OrganizationalUnit, func(unit string) bool {
+		text, isFound := strings.CutPrefix(unit, followsPrefix)
+		endSeconds, _ := strconv.ParseInt(text, 10, 64) // A malformed time has passed.
+		return isFound && now.Unix() <= endSeconds
+	})
 }
 
 // HiddenCollections holds the collections whose positions a client may not learn.
@@ -32,6 +55,9 @@ type HiddenCollections map[ledger.CollectionID]bool
 // FindHiddenCollections returns the collections of directory that a client's certificate omits.
 // A certificate of version 0.2.0 has no list, and omits none.
 func FindHiddenCollections(directory *ledger.Directory, certificate *x509.Certificate) HiddenCollections {
+	if IsFollowing(certificate, time.Now()) {
+		return nil
+	}
 	hidden := HiddenCollections{}
 	for _, unit := range certificate.Subject.OrganizationalUnit {
 		list, isScope := strings.CutPrefix(unit, clientScopePrefix)

@@ -69,7 +69,7 @@ func FuzzIdentity(f *testing.F) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	identity, err := authority.IssueClient(bytes.NewReader(make([]byte, 1<<10)), 1, "client", nil, time.Now())
+	identity, err := authority.IssueClient(bytes.NewReader(make([]byte, 1<<10)), 1, "client", nil, time.Now(), ClientScope{})
 	if err != nil {
 		f.Fatal(err)
 	}

@@ -98,8 +98,12 @@ func listLargestBetweenOrderers() []proto.Message {
 		&wire.LaneMessage{Body: &wire.LaneMessage_Report{Report: &wire.LaneReport{Summaries: full.Batches, Height: 1}}},
 		&wire.Probe{Checkpoint: buildLargestCheckpoint()}, &wire.Ack{Checkpoint: buildLargestCheckpoint()},
 		&wire.CertificateRevocation{Fingerprints: make([]byte, contract.MaxRevokedClients*len(transport.Fingerprint{})), Signature: make([]byte, 64)},
+		&wire.Supplement{
+			Collections:  &wire.SupplementPart{Content: make([]byte, provision.MaxCollectionCount<<12)},
+			ScopeIndexes: repeatElement[uint32](4095, provision.MaxCollectionCount), Signatures: make([]byte, provision.MaxCollectionCount*crypto.SignatureSize),
+		},
 		// These have only fields of a fixed size.
-		&wire.BlockRequest{}, &wire.SlowOrderers{}, &wire.CatchUpRequest{}, &wire.Ping{},
+		&wire.SupplementRequest{}, &wire.BlockRequest{}, &wire.SlowOrderers{}, &wire.CatchUpRequest{}, &wire.Ping{},
 		&wire.BudgetRequest{}, &wire.BlockInterval{}, &wire.RetentionStatus{}, &wire.VersionHold{},
 		&wire.FetchControl{ChunkIndexes: repeatElement[uint32](4095, 4096)}, &wire.DeliveryRequest{},
 		&wire.Deliveries{Deliveries: repeatElement(&wire.Delivery{CrossBatches: splitBytes(ledger.MaxBlockBytes/8, ledger.MaxBatchesPerBlock)}, 16)},

@@ -23,6 +23,8 @@ type link struct {
 	// isRevoked is set for a client whose certificate is revoked.
 	isRevoked bool
 	hidden    HiddenCollections
+	// hasRequestedSupplement is set for a client that has had its answer.
+	hasRequestedSupplement bool
 	// peerGreeting and wireVersion are those of the latest connection.
 	peerGreeting greeting
 	wireVersion  wire.ProtocolVersion

@@ -107,7 +107,7 @@ func TestOperatorListenerRefusesRevokedCertificate(t *testing.T) {
 }
 
 func issueClientNamedOperator(t *testing.T, consortium *transporttest.Consortium) *wire.TlsIdentity {
-	identity, err := consortium.GetMember(maker.Company).TLSAuthority.IssueClient(rand.Reader, maker.Company, "operator", nil, time.Now())
+	identity, err := consortium.GetMember(maker.Company).TLSAuthority.IssueClient(rand.Reader, maker.Company, "operator", nil, time.Now(), transport.ClientScope{})
 	requireNoError(t, err)
 	return identity
 }

@@ -98,6 +98,8 @@ func (n *Network) deliverMessage(c *connection, encoded []byte) {
 		_ = n.Send(&wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}, peer)
 	case message.GetCertificateRevocation() != nil && (peer.Role() == ledger.RoleClient || n.isOwnOrdererLink(c.link)):
 		n.handleRevocationNotice(c, message.GetCertificateRevocation())
+	case peer.Role() == ledger.RoleClient && message.GetSupplementRequest() != nil:
+		n.handleSupplementRequest(c, message.GetSupplementRequest())
 	case c.link.isRevoked && len(message.GetSubmission()) > 0:
 		n.rejectSubmission(peer, message, wire.RejectionReason_REJECTION_REASON_CERTIFICATE_REVOKED)
 	case message.GetChangeNotice() != nil && (c.link.isRevoked || c.link.hidden[ledger.CollectionID(message.Collection)]):

@@ -14,7 +14,7 @@ func TestSuspensionRejectsEarlierCertificatesUntilItIsLifted(t *testing.T) {
 	restoredAt := time.Unix(1_800_000_000, 0)
 	authority := require.Value(NewAuthority(rand.Reader, "a", restoredAt.Add(-time.Hour)))
 	issueCertificate := func(issuedAt time.Time) *x509.Certificate {
-		return require.Value(x509.ParseCertificate(require.Value(authority.IssueClient(rand.Reader, 1, "client", make([]byte, 32), issuedAt)).Certificate))
+		return require.Value(x509.ParseCertificate(require.Value(authority.IssueClient(rand.Reader, 1, "client", make([]byte, 32), issuedAt, ClientScope{})).Certificate))
 	}
 	// The clock of the restore is an hour behind.
 	earlier := issueCertificate(restoredAt.Add(time.Hour))

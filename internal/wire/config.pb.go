@@ -1865,6 +1865,8 @@ type NodeConfig struct {
 	RequiredFormat uint32 `protobuf:"varint,51,opt,name=required_format,json=requiredFormat,proto3" json:"required_format,omitempty"`
 	// Executors only, from the company's approval of format 4. The names of the collections that the company has yet to join.
 	UnfinishedAdditions []string `protobuf:"bytes,52,rep,name=unfinished_additions,json=unfinishedAdditions,proto3" json:"unfinished_additions,omitempty"`
+	// Orderers only, from the company's approval of format 5.
+	Supplements *SupplementSet `protobuf:"bytes,53,opt,name=supplements,proto3" json:"supplements,omitempty"`
 	// Only in the file: the SHA-256 of a NodeConfig with just directory, signing_seed, release_share, update_secret
 	// and the collection_secrets of format 1 with a key epoch above zero.
 	Checksum      []byte `protobuf:"bytes,50,opt,name=checksum,proto3" json:"checksum,omitempty"`
@@ -2066,6 +2068,13 @@ func (x *NodeConfig) GetRequiredFormat() uint32 {
 func (x *NodeConfig) GetUnfinishedAdditions() []string {
 	if x != nil {
 		return x.UnfinishedAdditions
+	}
+	return nil
+}
+
+func (x *NodeConfig) GetSupplements() *SupplementSet {
+	if x != nil {
+		return x.Supplements
 	}
 	return nil
 }
@@ -2991,6 +3000,479 @@ func (x *ClientSuspension) GetIsLifted() bool {
 	return false
 }
 
+// Supplement is what a profile has missed since its issue. See docs/internals/provisioning.md, "Supplements".
+type Supplement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The signed OrdererMoves.
+	Moves *SupplementPart `protobuf:"bytes,1,opt,name=moves,proto3" json:"moves,omitempty"`
+	// The signed FollowedCollections, if the client has credentials to learn.
+	Collections *SupplementPart `protobuf:"bytes,2,opt,name=collections,proto3" json:"collections,omitempty"`
+	// The index in FollowedCollections.scopes of each of those credentials, and their concatenated signatures.
+	ScopeIndexes []uint32 `protobuf:"varint,3,rep,packed,name=scope_indexes,json=scopeIndexes,proto3" json:"scope_indexes,omitempty"`
+	Signatures   []byte   `protobuf:"bytes,4,opt,name=signatures,proto3" json:"signatures,omitempty"`
+	// Only in the file beside a profile: the hash of that profile.
+	ProfileDigest []byte `protobuf:"bytes,5,opt,name=profile_digest,json=profileDigest,proto3" json:"profile_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Supplement) Reset() {
+	*x = Supplement{}
+	mi := &file_cordon_v1_config_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Supplement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Supplement) ProtoMessage() {}
+
+func (x *Supplement) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Supplement.ProtoReflect.Descriptor instead.
+func (*Supplement) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Supplement) GetMoves() *SupplementPart {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+func (x *Supplement) GetCollections() *SupplementPart {
+	if x != nil {
+		return x.Collections
+	}
+	return nil
+}
+
+func (x *Supplement) GetScopeIndexes() []uint32 {
+	if x != nil {
+		return x.ScopeIndexes
+	}
+	return nil
+}
+
+func (x *Supplement) GetSignatures() []byte {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+func (x *Supplement) GetProfileDigest() []byte {
+	if x != nil {
+		return x.ProfileDigest
+	}
+	return nil
+}
+
+// SupplementPart is an encoded message that the company's authority key has signed.
+type SupplementPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Content       []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SupplementPart) Reset() {
+	*x = SupplementPart{}
+	mi := &file_cordon_v1_config_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SupplementPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SupplementPart) ProtoMessage() {}
+
+func (x *SupplementPart) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SupplementPart.ProtoReflect.Descriptor instead.
+func (*SupplementPart) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *SupplementPart) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *SupplementPart) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// OrdererMoves lists the orderers of a company whose addresses have changed.
+type OrdererMoves struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the update.
+	Revision      uint64         `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Moves         []*OrdererMove `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrdererMoves) Reset() {
+	*x = OrdererMoves{}
+	mi := &file_cordon_v1_config_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrdererMoves) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrdererMoves) ProtoMessage() {}
+
+func (x *OrdererMoves) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrdererMoves.ProtoReflect.Descriptor instead.
+func (*OrdererMoves) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *OrdererMoves) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *OrdererMoves) GetMoves() []*OrdererMove {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+// OrdererMove replaces an address in the profiles that were issued until moved_at, in Unix seconds.
+type OrdererMove struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Endpoint      *Endpoint              `protobuf:"bytes,1,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	MovedAt       int64                  `protobuf:"varint,2,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrdererMove) Reset() {
+	*x = OrdererMove{}
+	mi := &file_cordon_v1_config_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrdererMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrdererMove) ProtoMessage() {}
+
+func (x *OrdererMove) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrdererMove.ProtoReflect.Descriptor instead.
+func (*OrdererMove) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *OrdererMove) GetEndpoint() *Endpoint {
+	if x != nil {
+		return x.Endpoint
+	}
+	return nil
+}
+
+func (x *OrdererMove) GetMovedAt() int64 {
+	if x != nil {
+		return x.MovedAt
+	}
+	return 0
+}
+
+// FollowedCollections has the fields of a ClientProfile without scopes that are the same for every client.
+type FollowedCollections struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Directory    *Directory             `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	KeyRotations []*Change              `protobuf:"bytes,2,rep,name=key_rotations,json=keyRotations,proto3" json:"key_rotations,omitempty"`
+	IssuedAt     int64                  `protobuf:"varint,3,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
+	// Each has only a collection and its readable dependencies.
+	Scopes        []*Credential `protobuf:"bytes,4,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowedCollections) Reset() {
+	*x = FollowedCollections{}
+	mi := &file_cordon_v1_config_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowedCollections) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowedCollections) ProtoMessage() {}
+
+func (x *FollowedCollections) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowedCollections.ProtoReflect.Descriptor instead.
+func (*FollowedCollections) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *FollowedCollections) GetDirectory() *Directory {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+func (x *FollowedCollections) GetKeyRotations() []*Change {
+	if x != nil {
+		return x.KeyRotations
+	}
+	return nil
+}
+
+func (x *FollowedCollections) GetIssuedAt() int64 {
+	if x != nil {
+		return x.IssuedAt
+	}
+	return 0
+}
+
+func (x *FollowedCollections) GetScopes() []*Credential {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
+// SupplementSet has the Supplements of all clients of a company.
+type SupplementSet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Moves *SupplementPart        `protobuf:"bytes,1,opt,name=moves,proto3" json:"moves,omitempty"`
+	// If an update omits it, the orderer keeps its own, and its cohorts.
+	Collections   *SupplementPart     `protobuf:"bytes,2,opt,name=collections,proto3" json:"collections,omitempty"`
+	Cohorts       []*SupplementCohort `protobuf:"bytes,3,rep,name=cohorts,proto3" json:"cohorts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SupplementSet) Reset() {
+	*x = SupplementSet{}
+	mi := &file_cordon_v1_config_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SupplementSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SupplementSet) ProtoMessage() {}
+
+func (x *SupplementSet) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SupplementSet.ProtoReflect.Descriptor instead.
+func (*SupplementSet) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *SupplementSet) GetMoves() *SupplementPart {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+func (x *SupplementSet) GetCollections() *SupplementPart {
+	if x != nil {
+		return x.Collections
+	}
+	return nil
+}
+
+func (x *SupplementSet) GetCohorts() []*SupplementCohort {
+	if x != nil {
+		return x.Cohorts
+	}
+	return nil
+}
+
+// SupplementCohort is the clients whose profiles were issued with the same collections.
+type SupplementCohort struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ScopeIndexes []uint32               `protobuf:"varint,1,rep,packed,name=scope_indexes,json=scopeIndexes,proto3" json:"scope_indexes,omitempty"`
+	// For each client, the 16-byte fingerprint of its TLS key, followed by its Supplement.signatures.
+	Clients       []byte `protobuf:"bytes,2,opt,name=clients,proto3" json:"clients,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SupplementCohort) Reset() {
+	*x = SupplementCohort{}
+	mi := &file_cordon_v1_config_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SupplementCohort) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SupplementCohort) ProtoMessage() {}
+
+func (x *SupplementCohort) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SupplementCohort.ProtoReflect.Descriptor instead.
+func (*SupplementCohort) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *SupplementCohort) GetScopeIndexes() []uint32 {
+	if x != nil {
+		return x.ScopeIndexes
+	}
+	return nil
+}
+
+func (x *SupplementCohort) GetClients() []byte {
+	if x != nil {
+		return x.Clients
+	}
+	return nil
+}
+
+// SupplementRequest asks an orderer for the Supplement of the connection's certificate.
+type SupplementRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hash of the Supplement.signatures that the client has. If those are current, the answer has only the moves.
+	SignaturesDigest []byte `protobuf:"bytes,1,opt,name=signatures_digest,json=signaturesDigest,proto3" json:"signatures_digest,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SupplementRequest) Reset() {
+	*x = SupplementRequest{}
+	mi := &file_cordon_v1_config_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SupplementRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SupplementRequest) ProtoMessage() {}
+
+func (x *SupplementRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SupplementRequest.ProtoReflect.Descriptor instead.
+func (*SupplementRequest) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *SupplementRequest) GetSignaturesDigest() []byte {
+	if x != nil {
+		return x.SignaturesDigest
+	}
+	return nil
+}
+
 var File_cordon_v1_config_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_config_proto_rawDesc = "" +
@@ -3161,7 +3643,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\amac_key\x18\x02 \x01(\fR\x06macKey\x12\x16\n" +
 	"\x06scalar\x18\x03 \x01(\fR\x06scalar\x12+\n" +
 	"\x11verification_keys\x18\x04 \x03(\fR\x10verificationKeys\x12\"\n" +
-	"\rmac_key_check\x18\x05 \x01(\fR\vmacKeyCheck\"\xc5\b\n" +
+	"\rmac_key_check\x18\x05 \x01(\fR\vmacKeyCheck\"\x81\t\n" +
 	"\n" +
 	"NodeConfig\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
@@ -3188,7 +3670,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x10recovery_time_ns\x18  \x01(\x03R\x0erecoveryTimeNs\x12%\n" +
 	"\x0eescrow_secrets\x18! \x03(\fR\rescrowSecrets\x12'\n" +
 	"\x0frequired_format\x183 \x01(\rR\x0erequiredFormat\x121\n" +
-	"\x14unfinished_additions\x184 \x03(\tR\x13unfinishedAdditions\x12\x1a\n" +
+	"\x14unfinished_additions\x184 \x03(\tR\x13unfinishedAdditions\x12:\n" +
+	"\vsupplements\x185 \x01(\v2\x18.cordon.v1.SupplementSetR\vsupplements\x12\x1a\n" +
 	"\bchecksum\x182 \x01(\fR\bchecksum\"\xcf\x02\n" +
 	"\fReshareState\x12%\n" +
 	"\x0erequest_digest\x18\x01 \x01(\fR\rrequestDigest\x12)\n" +
@@ -3273,7 +3756,39 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x15needs_upgraded_client\x18\x0e \x01(\bR\x13needsUpgradedClient\"]\n" +
 	"\x10ClientSuspension\x12,\n" +
 	"\x12last_issue_seconds\x18\x01 \x01(\x03R\x10lastIssueSeconds\x12\x1b\n" +
-	"\tis_lifted\x18\x02 \x01(\bR\bisLiftedB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\tis_lifted\x18\x02 \x01(\bR\bisLifted\"\xe6\x01\n" +
+	"\n" +
+	"Supplement\x12/\n" +
+	"\x05moves\x18\x01 \x01(\v2\x19.cordon.v1.SupplementPartR\x05moves\x12;\n" +
+	"\vcollections\x18\x02 \x01(\v2\x19.cordon.v1.SupplementPartR\vcollections\x12#\n" +
+	"\rscope_indexes\x18\x03 \x03(\rR\fscopeIndexes\x12\x1e\n" +
+	"\n" +
+	"signatures\x18\x04 \x01(\fR\n" +
+	"signatures\x12%\n" +
+	"\x0eprofile_digest\x18\x05 \x01(\fR\rprofileDigest\"H\n" +
+	"\x0eSupplementPart\x12\x18\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"X\n" +
+	"\fOrdererMoves\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12,\n" +
+	"\x05moves\x18\x02 \x03(\v2\x16.cordon.v1.OrdererMoveR\x05moves\"Y\n" +
+	"\vOrdererMove\x12/\n" +
+	"\bendpoint\x18\x01 \x01(\v2\x13.cordon.v1.EndpointR\bendpoint\x12\x19\n" +
+	"\bmoved_at\x18\x02 \x01(\x03R\amovedAt\"\xcd\x01\n" +
+	"\x13FollowedCollections\x122\n" +
+	"\tdirectory\x18\x01 \x01(\v2\x14.cordon.v1.DirectoryR\tdirectory\x126\n" +
+	"\rkey_rotations\x18\x02 \x03(\v2\x11.cordon.v1.ChangeR\fkeyRotations\x12\x1b\n" +
+	"\tissued_at\x18\x03 \x01(\x03R\bissuedAt\x12-\n" +
+	"\x06scopes\x18\x04 \x03(\v2\x15.cordon.v1.CredentialR\x06scopes\"\xb4\x01\n" +
+	"\rSupplementSet\x12/\n" +
+	"\x05moves\x18\x01 \x01(\v2\x19.cordon.v1.SupplementPartR\x05moves\x12;\n" +
+	"\vcollections\x18\x02 \x01(\v2\x19.cordon.v1.SupplementPartR\vcollections\x125\n" +
+	"\acohorts\x18\x03 \x03(\v2\x1b.cordon.v1.SupplementCohortR\acohorts\"Q\n" +
+	"\x10SupplementCohort\x12#\n" +
+	"\rscope_indexes\x18\x01 \x03(\rR\fscopeIndexes\x12\x18\n" +
+	"\aclients\x18\x02 \x01(\fR\aclients\"@\n" +
+	"\x11SupplementRequest\x12+\n" +
+	"\x11signatures_digest\x18\x01 \x01(\fR\x10signaturesDigestB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_config_proto_rawDescOnce sync.Once
@@ -3287,7 +3802,7 @@ func file_cordon_v1_config_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_config_proto_rawDescData
 }
 
-var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_cordon_v1_config_proto_goTypes = []any{
 	(*Parameters)(nil),             // 0: cordon.v1.Parameters
 	(*Company)(nil),                // 1: cordon.v1.Company
@@ -3326,10 +3841,18 @@ var file_cordon_v1_config_proto_goTypes = []any{
 	(*CredentialExtension)(nil),    // 34: cordon.v1.CredentialExtension
 	(*ClientProfile)(nil),          // 35: cordon.v1.ClientProfile
 	(*ClientSuspension)(nil),       // 36: cordon.v1.ClientSuspension
-	(*VersionRetention)(nil),       // 37: cordon.v1.VersionRetention
-	(*SignedChange)(nil),           // 38: cordon.v1.SignedChange
-	(*Restart)(nil),                // 39: cordon.v1.Restart
-	(*RestorePlan)(nil),            // 40: cordon.v1.RestorePlan
+	(*Supplement)(nil),             // 37: cordon.v1.Supplement
+	(*SupplementPart)(nil),         // 38: cordon.v1.SupplementPart
+	(*OrdererMoves)(nil),           // 39: cordon.v1.OrdererMoves
+	(*OrdererMove)(nil),            // 40: cordon.v1.OrdererMove
+	(*FollowedCollections)(nil),    // 41: cordon.v1.FollowedCollections
+	(*SupplementSet)(nil),          // 42: cordon.v1.SupplementSet
+	(*SupplementCohort)(nil),       // 43: cordon.v1.SupplementCohort
+	(*SupplementRequest)(nil),      // 44: cordon.v1.SupplementRequest
+	(*VersionRetention)(nil),       // 45: cordon.v1.VersionRetention
+	(*SignedChange)(nil),           // 46: cordon.v1.SignedChange
+	(*Restart)(nil),                // 47: cordon.v1.Restart
+	(*RestorePlan)(nil),            // 48: cordon.v1.RestorePlan
 }
 var file_cordon_v1_config_proto_depIdxs = []int32{
 	4,  // 0: cordon.v1.Company.clusters:type_name -> cordon.v1.ClusterKeys
@@ -3338,9 +3861,9 @@ var file_cordon_v1_config_proto_depIdxs = []int32{
 	8,  // 3: cordon.v1.Descriptor.committee:type_name -> cordon.v1.Seat
 	8,  // 4: cordon.v1.Change.seat:type_name -> cordon.v1.Seat
 	15, // 5: cordon.v1.ChangeExtension.membership:type_name -> cordon.v1.MembershipChange
-	37, // 6: cordon.v1.ChangeExtension.version_retention:type_name -> cordon.v1.VersionRetention
+	45, // 6: cordon.v1.ChangeExtension.version_retention:type_name -> cordon.v1.VersionRetention
 	14, // 7: cordon.v1.ChangeExtension.addition:type_name -> cordon.v1.Addition
-	38, // 8: cordon.v1.SplitExtension.evidence:type_name -> cordon.v1.SignedChange
+	46, // 8: cordon.v1.SplitExtension.evidence:type_name -> cordon.v1.SignedChange
 	8,  // 9: cordon.v1.Addition.seat:type_name -> cordon.v1.Seat
 	0,  // 10: cordon.v1.Directory.parameters:type_name -> cordon.v1.Parameters
 	1,  // 11: cordon.v1.Directory.companies:type_name -> cordon.v1.Company
@@ -3348,7 +3871,7 @@ var file_cordon_v1_config_proto_depIdxs = []int32{
 	16, // 13: cordon.v1.Directory.approvals:type_name -> cordon.v1.ChangeApproval
 	9,  // 14: cordon.v1.Directory.delegations:type_name -> cordon.v1.KeyDelegation
 	5,  // 15: cordon.v1.Directory.release_keys:type_name -> cordon.v1.ReleaseKeyCertificate
-	39, // 16: cordon.v1.Directory.restarts:type_name -> cordon.v1.Restart
+	47, // 16: cordon.v1.Directory.restarts:type_name -> cordon.v1.Restart
 	20, // 17: cordon.v1.Directory.log_retentions:type_name -> cordon.v1.LogRetention
 	18, // 18: cordon.v1.Directory.later_members:type_name -> cordon.v1.LaterMember
 	19, // 19: cordon.v1.Directory.join_points:type_name -> cordon.v1.JoinPoint
@@ -3360,23 +3883,34 @@ var file_cordon_v1_config_proto_depIdxs = []int32{
 	26, // 25: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
 	29, // 26: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
 	36, // 27: cordon.v1.NodeConfig.client_suspension:type_name -> cordon.v1.ClientSuspension
-	23, // 28: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
-	25, // 29: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
-	40, // 30: cordon.v1.NodeUpdate.restore_plan:type_name -> cordon.v1.RestorePlan
-	23, // 31: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
-	30, // 32: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
-	21, // 33: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
-	31, // 34: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
-	17, // 35: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
-	22, // 36: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
-	21, // 37: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
-	33, // 38: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
-	11, // 39: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	42, // 28: cordon.v1.NodeConfig.supplements:type_name -> cordon.v1.SupplementSet
+	23, // 29: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
+	25, // 30: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
+	48, // 31: cordon.v1.NodeUpdate.restore_plan:type_name -> cordon.v1.RestorePlan
+	23, // 32: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
+	30, // 33: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
+	21, // 34: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
+	31, // 35: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
+	17, // 36: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
+	22, // 37: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
+	21, // 38: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
+	33, // 39: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
+	11, // 40: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
+	38, // 41: cordon.v1.Supplement.moves:type_name -> cordon.v1.SupplementPart
+	38, // 42: cordon.v1.Supplement.collections:type_name -> cordon.v1.SupplementPart
+	40, // 43: cordon.v1.OrdererMoves.moves:type_name -> cordon.v1.OrdererMove
+	21, // 44: cordon.v1.OrdererMove.endpoint:type_name -> cordon.v1.Endpoint
+	17, // 45: cordon.v1.FollowedCollections.directory:type_name -> cordon.v1.Directory
+	11, // 46: cordon.v1.FollowedCollections.key_rotations:type_name -> cordon.v1.Change
+	32, // 47: cordon.v1.FollowedCollections.scopes:type_name -> cordon.v1.Credential
+	38, // 48: cordon.v1.SupplementSet.moves:type_name -> cordon.v1.SupplementPart
+	38, // 49: cordon.v1.SupplementSet.collections:type_name -> cordon.v1.SupplementPart
+	43, // 50: cordon.v1.SupplementSet.cohorts:type_name -> cordon.v1.SupplementCohort
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_config_proto_init() }
@@ -3392,7 +3926,7 @@ func file_cordon_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_config_proto_rawDesc), len(file_cordon_v1_config_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -112,6 +112,8 @@ type Message struct {
 	//	*Message_KeyCheck
 	//	*Message_ChangeNotice
 	//	*Message_CertificateRevocation
+	//	*Message_SupplementRequest
+	//	*Message_Supplement
 	//	*Message_Proposal
 	//	*Message_Votes
 	//	*Message_TermStart
@@ -280,6 +282,24 @@ func (x *Message) GetCertificateRevocation() *CertificateRevocation {
 	if x != nil {
 		if x, ok := x.Body.(*Message_CertificateRevocation); ok {
 			return x.CertificateRevocation
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetSupplementRequest() *SupplementRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_SupplementRequest); ok {
+			return x.SupplementRequest
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetSupplement() *Supplement {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Supplement); ok {
+			return x.Supplement
 		}
 	}
 	return nil
@@ -682,6 +702,15 @@ type Message_CertificateRevocation struct {
 	CertificateRevocation *CertificateRevocation `protobuf:"bytes,61,opt,name=certificate_revocation,json=certificateRevocation,proto3,oneof"`
 }
 
+type Message_SupplementRequest struct {
+	// From a client to an orderer, and its answer. Since wire version 5.
+	SupplementRequest *SupplementRequest `protobuf:"bytes,190,opt,name=supplement_request,json=supplementRequest,proto3,oneof"`
+}
+
+type Message_Supplement struct {
+	Supplement *Supplement `protobuf:"bytes,191,opt,name=supplement,proto3,oneof"`
+}
+
 type Message_Proposal struct {
 	// Between the orderers of a committee.
 	Proposal *Proposal `protobuf:"bytes,5,opt,name=proposal,proto3,oneof"`
@@ -869,6 +898,10 @@ func (*Message_KeyCheck) isMessage_Body() {}
 func (*Message_ChangeNotice) isMessage_Body() {}
 
 func (*Message_CertificateRevocation) isMessage_Body() {}
+
+func (*Message_SupplementRequest) isMessage_Body() {}
+
+func (*Message_Supplement) isMessage_Body() {}
 
 func (*Message_Proposal) isMessage_Body() {}
 
@@ -2546,7 +2579,7 @@ var File_cordon_v1_message_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\xe5\x16\n" +
+	"\x17cordon/v1/message.proto\x12\tcordon.v1\x1a\x16cordon/v1/config.proto\x1a\x19cordon/v1/consensus.proto\x1a\x18cordon/v1/executor.proto\x1a\x15cordon/v1/fetch.proto\x1a\x16cordon/v1/ledger.proto\x1a\x17cordon/v1/mempool.proto\x1a\x16cordon/v1/rejoin.proto\x1a\x1acordon/v1/revocation.proto\"\xef\x17\n" +
 	"\aMessage\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -2562,7 +2595,11 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\x0fbundle_receipts\x18\x85\x01 \x01(\v2\x19.cordon.v1.BundleReceiptsH\x00R\x0ebundleReceipts\x122\n" +
 	"\tkey_check\x18F \x01(\v2\x13.cordon.v1.KeyCheckH\x00R\bkeyCheck\x12>\n" +
 	"\rchange_notice\x18x \x01(\v2\x17.cordon.v1.ChangeNoticeH\x00R\fchangeNotice\x12Y\n" +
-	"\x16certificate_revocation\x18= \x01(\v2 .cordon.v1.CertificateRevocationH\x00R\x15certificateRevocation\x121\n" +
+	"\x16certificate_revocation\x18= \x01(\v2 .cordon.v1.CertificateRevocationH\x00R\x15certificateRevocation\x12N\n" +
+	"\x12supplement_request\x18\xbe\x01 \x01(\v2\x1c.cordon.v1.SupplementRequestH\x00R\x11supplementRequest\x128\n" +
+	"\n" +
+	"supplement\x18\xbf\x01 \x01(\v2\x15.cordon.v1.SupplementH\x00R\n" +
+	"supplement\x121\n" +
 	"\bproposal\x18\x05 \x01(\v2\x13.cordon.v1.ProposalH\x00R\bproposal\x12(\n" +
 	"\x05votes\x18\x06 \x01(\v2\x10.cordon.v1.VotesH\x00R\x05votes\x125\n" +
 	"\n" +
@@ -2797,32 +2834,34 @@ var file_cordon_v1_message_proto_goTypes = []any{
 	(*Rejection)(nil),              // 25: cordon.v1.Rejection
 	(*FetchHeader)(nil),            // 26: cordon.v1.FetchHeader
 	(*CertificateRevocation)(nil),  // 27: cordon.v1.CertificateRevocation
-	(*Proposal)(nil),               // 28: cordon.v1.Proposal
-	(*Votes)(nil),                  // 29: cordon.v1.Votes
-	(*TermStart)(nil),              // 30: cordon.v1.TermStart
-	(*Status)(nil),                 // 31: cordon.v1.Status
-	(*BlockRequest)(nil),           // 32: cordon.v1.BlockRequest
-	(*Blocks)(nil),                 // 33: cordon.v1.Blocks
-	(*BatchRequest)(nil),           // 34: cordon.v1.BatchRequest
-	(*Batches)(nil),                // 35: cordon.v1.Batches
-	(*BatchFetch)(nil),             // 36: cordon.v1.BatchFetch
-	(*Availability)(nil),           // 37: cordon.v1.Availability
-	(*LaneMessage)(nil),            // 38: cordon.v1.LaneMessage
-	(*Attestations)(nil),           // 39: cordon.v1.Attestations
-	(*StableCheckpoint)(nil),       // 40: cordon.v1.StableCheckpoint
-	(*AnchorRequest)(nil),          // 41: cordon.v1.AnchorRequest
-	(*Anchor)(nil),                 // 42: cordon.v1.Anchor
-	(*HistoryRequest)(nil),         // 43: cordon.v1.HistoryRequest
-	(*HistoryPage)(nil),            // 44: cordon.v1.HistoryPage
-	(*Renewal)(nil),                // 45: cordon.v1.Renewal
-	(*FetchControl)(nil),           // 46: cordon.v1.FetchControl
-	(*Delivery)(nil),               // 47: cordon.v1.Delivery
-	(*Release)(nil),                // 48: cordon.v1.Release
-	(*StreamedBatch)(nil),          // 49: cordon.v1.StreamedBatch
-	(*ExecutorMessage)(nil),        // 50: cordon.v1.ExecutorMessage
-	(*Incarnation)(nil),            // 51: cordon.v1.Incarnation
-	(*ChangeApproval)(nil),         // 52: cordon.v1.ChangeApproval
-	(*ReleaseKeyAnnouncement)(nil), // 53: cordon.v1.ReleaseKeyAnnouncement
+	(*SupplementRequest)(nil),      // 28: cordon.v1.SupplementRequest
+	(*Supplement)(nil),             // 29: cordon.v1.Supplement
+	(*Proposal)(nil),               // 30: cordon.v1.Proposal
+	(*Votes)(nil),                  // 31: cordon.v1.Votes
+	(*TermStart)(nil),              // 32: cordon.v1.TermStart
+	(*Status)(nil),                 // 33: cordon.v1.Status
+	(*BlockRequest)(nil),           // 34: cordon.v1.BlockRequest
+	(*Blocks)(nil),                 // 35: cordon.v1.Blocks
+	(*BatchRequest)(nil),           // 36: cordon.v1.BatchRequest
+	(*Batches)(nil),                // 37: cordon.v1.Batches
+	(*BatchFetch)(nil),             // 38: cordon.v1.BatchFetch
+	(*Availability)(nil),           // 39: cordon.v1.Availability
+	(*LaneMessage)(nil),            // 40: cordon.v1.LaneMessage
+	(*Attestations)(nil),           // 41: cordon.v1.Attestations
+	(*StableCheckpoint)(nil),       // 42: cordon.v1.StableCheckpoint
+	(*AnchorRequest)(nil),          // 43: cordon.v1.AnchorRequest
+	(*Anchor)(nil),                 // 44: cordon.v1.Anchor
+	(*HistoryRequest)(nil),         // 45: cordon.v1.HistoryRequest
+	(*HistoryPage)(nil),            // 46: cordon.v1.HistoryPage
+	(*Renewal)(nil),                // 47: cordon.v1.Renewal
+	(*FetchControl)(nil),           // 48: cordon.v1.FetchControl
+	(*Delivery)(nil),               // 49: cordon.v1.Delivery
+	(*Release)(nil),                // 50: cordon.v1.Release
+	(*StreamedBatch)(nil),          // 51: cordon.v1.StreamedBatch
+	(*ExecutorMessage)(nil),        // 52: cordon.v1.ExecutorMessage
+	(*Incarnation)(nil),            // 53: cordon.v1.Incarnation
+	(*ChangeApproval)(nil),         // 54: cordon.v1.ChangeApproval
+	(*ReleaseKeyAnnouncement)(nil), // 55: cordon.v1.ReleaseKeyAnnouncement
 }
 var file_cordon_v1_message_proto_depIdxs = []int32{
 	26, // 0: cordon.v1.Message.fetch:type_name -> cordon.v1.FetchHeader
@@ -2832,63 +2871,65 @@ var file_cordon_v1_message_proto_depIdxs = []int32{
 	2,  // 4: cordon.v1.Message.key_check:type_name -> cordon.v1.KeyCheck
 	3,  // 5: cordon.v1.Message.change_notice:type_name -> cordon.v1.ChangeNotice
 	27, // 6: cordon.v1.Message.certificate_revocation:type_name -> cordon.v1.CertificateRevocation
-	28, // 7: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
-	29, // 8: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
-	30, // 9: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
-	31, // 10: cordon.v1.Message.status:type_name -> cordon.v1.Status
-	32, // 11: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
-	33, // 12: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
-	34, // 13: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
-	4,  // 14: cordon.v1.Message.clock_check:type_name -> cordon.v1.ClockCheck
-	17, // 15: cordon.v1.Message.budget_request:type_name -> cordon.v1.BudgetRequest
-	16, // 16: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
-	7,  // 17: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
-	8,  // 18: cordon.v1.Message.announcement_request:type_name -> cordon.v1.AnnouncementRequest
-	9,  // 19: cordon.v1.Message.announcements:type_name -> cordon.v1.Announcements
-	11, // 20: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
-	12, // 21: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
-	13, // 22: cordon.v1.Message.delivery_request:type_name -> cordon.v1.DeliveryRequest
-	14, // 23: cordon.v1.Message.deliveries:type_name -> cordon.v1.Deliveries
-	35, // 24: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
-	36, // 25: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
-	37, // 26: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
-	38, // 27: cordon.v1.Message.lane:type_name -> cordon.v1.LaneMessage
-	6,  // 28: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
-	20, // 29: cordon.v1.Message.block_interval:type_name -> cordon.v1.BlockInterval
-	18, // 30: cordon.v1.Message.retention_status:type_name -> cordon.v1.RetentionStatus
-	19, // 31: cordon.v1.Message.version_hold:type_name -> cordon.v1.VersionHold
-	5,  // 32: cordon.v1.Message.partner_check:type_name -> cordon.v1.PartnerCheck
-	39, // 33: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
-	40, // 34: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	41, // 35: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
-	42, // 36: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
-	43, // 37: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
-	44, // 38: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
-	45, // 39: cordon.v1.Message.renewal:type_name -> cordon.v1.Renewal
-	46, // 40: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
-	47, // 41: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
-	48, // 42: cordon.v1.Message.release:type_name -> cordon.v1.Release
-	21, // 43: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
-	22, // 44: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
-	49, // 45: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
-	50, // 46: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
-	10, // 47: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
-	51, // 48: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
-	40, // 49: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	15, // 50: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
-	47, // 51: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
-	51, // 52: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
-	52, // 53: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
-	40, // 54: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	53, // 55: cordon.v1.Probe.release_key:type_name -> cordon.v1.ReleaseKeyAnnouncement
-	40, // 56: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	23, // 57: cordon.v1.BundleReceipts.answers:type_name -> cordon.v1.Receipts
-	0,  // 58: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	28, // 7: cordon.v1.Message.supplement_request:type_name -> cordon.v1.SupplementRequest
+	29, // 8: cordon.v1.Message.supplement:type_name -> cordon.v1.Supplement
+	30, // 9: cordon.v1.Message.proposal:type_name -> cordon.v1.Proposal
+	31, // 10: cordon.v1.Message.votes:type_name -> cordon.v1.Votes
+	32, // 11: cordon.v1.Message.term_start:type_name -> cordon.v1.TermStart
+	33, // 12: cordon.v1.Message.status:type_name -> cordon.v1.Status
+	34, // 13: cordon.v1.Message.block_request:type_name -> cordon.v1.BlockRequest
+	35, // 14: cordon.v1.Message.blocks:type_name -> cordon.v1.Blocks
+	36, // 15: cordon.v1.Message.batch_request:type_name -> cordon.v1.BatchRequest
+	4,  // 16: cordon.v1.Message.clock_check:type_name -> cordon.v1.ClockCheck
+	17, // 17: cordon.v1.Message.budget_request:type_name -> cordon.v1.BudgetRequest
+	16, // 18: cordon.v1.Message.approvals:type_name -> cordon.v1.ChangeApprovals
+	7,  // 19: cordon.v1.Message.slow_orderers:type_name -> cordon.v1.SlowOrderers
+	8,  // 20: cordon.v1.Message.announcement_request:type_name -> cordon.v1.AnnouncementRequest
+	9,  // 21: cordon.v1.Message.announcements:type_name -> cordon.v1.Announcements
+	11, // 22: cordon.v1.Message.catch_up_request:type_name -> cordon.v1.CatchUpRequest
+	12, // 23: cordon.v1.Message.catch_up_answer:type_name -> cordon.v1.CatchUpAnswer
+	13, // 24: cordon.v1.Message.delivery_request:type_name -> cordon.v1.DeliveryRequest
+	14, // 25: cordon.v1.Message.deliveries:type_name -> cordon.v1.Deliveries
+	37, // 26: cordon.v1.Message.batches:type_name -> cordon.v1.Batches
+	38, // 27: cordon.v1.Message.batch_fetch:type_name -> cordon.v1.BatchFetch
+	39, // 28: cordon.v1.Message.availability:type_name -> cordon.v1.Availability
+	40, // 29: cordon.v1.Message.lane:type_name -> cordon.v1.LaneMessage
+	6,  // 30: cordon.v1.Message.ping:type_name -> cordon.v1.Ping
+	20, // 31: cordon.v1.Message.block_interval:type_name -> cordon.v1.BlockInterval
+	18, // 32: cordon.v1.Message.retention_status:type_name -> cordon.v1.RetentionStatus
+	19, // 33: cordon.v1.Message.version_hold:type_name -> cordon.v1.VersionHold
+	5,  // 34: cordon.v1.Message.partner_check:type_name -> cordon.v1.PartnerCheck
+	41, // 35: cordon.v1.Message.attestations:type_name -> cordon.v1.Attestations
+	42, // 36: cordon.v1.Message.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	43, // 37: cordon.v1.Message.anchor_request:type_name -> cordon.v1.AnchorRequest
+	44, // 38: cordon.v1.Message.anchor:type_name -> cordon.v1.Anchor
+	45, // 39: cordon.v1.Message.history_request:type_name -> cordon.v1.HistoryRequest
+	46, // 40: cordon.v1.Message.history_page:type_name -> cordon.v1.HistoryPage
+	47, // 41: cordon.v1.Message.renewal:type_name -> cordon.v1.Renewal
+	48, // 42: cordon.v1.Message.fetch_control:type_name -> cordon.v1.FetchControl
+	49, // 43: cordon.v1.Message.delivery:type_name -> cordon.v1.Delivery
+	50, // 44: cordon.v1.Message.release:type_name -> cordon.v1.Release
+	21, // 45: cordon.v1.Message.probe:type_name -> cordon.v1.Probe
+	22, // 46: cordon.v1.Message.ack:type_name -> cordon.v1.Ack
+	51, // 47: cordon.v1.Message.streamed_batch:type_name -> cordon.v1.StreamedBatch
+	52, // 48: cordon.v1.Message.executor:type_name -> cordon.v1.ExecutorMessage
+	10, // 49: cordon.v1.Announcements.announcements:type_name -> cordon.v1.Announcement
+	53, // 50: cordon.v1.CatchUpRequest.incarnation:type_name -> cordon.v1.Incarnation
+	42, // 51: cordon.v1.CatchUpAnswer.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	15, // 52: cordon.v1.CatchUpAnswer.witness:type_name -> cordon.v1.WitnessState
+	49, // 53: cordon.v1.Deliveries.deliveries:type_name -> cordon.v1.Delivery
+	53, // 54: cordon.v1.WitnessState.incarnations:type_name -> cordon.v1.Incarnation
+	54, // 55: cordon.v1.ChangeApprovals.approvals:type_name -> cordon.v1.ChangeApproval
+	42, // 56: cordon.v1.Probe.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	55, // 57: cordon.v1.Probe.release_key:type_name -> cordon.v1.ReleaseKeyAnnouncement
+	42, // 58: cordon.v1.Ack.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	23, // 59: cordon.v1.BundleReceipts.answers:type_name -> cordon.v1.Receipts
+	0,  // 60: cordon.v1.Rejection.reason:type_name -> cordon.v1.RejectionReason
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_message_proto_init() }
@@ -2912,6 +2953,8 @@ func file_cordon_v1_message_proto_init() {
 		(*Message_KeyCheck)(nil),
 		(*Message_ChangeNotice)(nil),
 		(*Message_CertificateRevocation)(nil),
+		(*Message_SupplementRequest)(nil),
+		(*Message_Supplement)(nil),
 		(*Message_Proposal)(nil),
 		(*Message_Votes)(nil),
 		(*Message_TermStart)(nil),

@@ -195,6 +195,8 @@ type RevocationFile struct {
 	// A salted digest of all of them, by which a client knows whether it lacks one.
 	CollectionSetDigest    []byte                   `protobuf:"bytes,5,opt,name=collection_set_digest,json=collectionSetDigest,proto3" json:"collection_set_digest,omitempty"`
 	CertificateRevocations []*CertificateRevocation `protobuf:"bytes,6,rep,name=certificate_revocations,json=certificateRevocations,proto3" json:"certificate_revocations,omitempty"`
+	// A revoked client may have learned collections that this copy of the company directory lacks.
+	CoversLaterCollections bool `protobuf:"varint,7,opt,name=covers_later_collections,json=coversLaterCollections,proto3" json:"covers_later_collections,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -271,6 +273,13 @@ func (x *RevocationFile) GetCertificateRevocations() []*CertificateRevocation {
 	return nil
 }
 
+func (x *RevocationFile) GetCoversLaterCollections() bool {
+	if x != nil {
+		return x.CoversLaterCollections
+	}
+	return false
+}
+
 var File_cordon_v1_revocation_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_revocation_proto_rawDesc = "" +
@@ -288,14 +297,15 @@ const file_cordon_v1_revocation_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"Y\n" +
 	"\x15CertificateRevocation\x12\"\n" +
 	"\ffingerprints\x18\x01 \x01(\fR\ffingerprints\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xd6\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x90\x03\n" +
 	"\x0eRevocationFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12 \n" +
 	"\vcollections\x18\x02 \x03(\tR\vcollections\x12=\n" +
 	"\vrevocations\x18\x03 \x03(\v2\x1b.cordon.v1.SignedRevocationR\vrevocations\x12-\n" +
 	"\x12collection_digests\x18\x04 \x03(\fR\x11collectionDigests\x122\n" +
 	"\x15collection_set_digest\x18\x05 \x01(\fR\x13collectionSetDigest\x12Y\n" +
-	"\x17certificate_revocations\x18\x06 \x03(\v2 .cordon.v1.CertificateRevocationR\x16certificateRevocationsB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\x17certificate_revocations\x18\x06 \x03(\v2 .cordon.v1.CertificateRevocationR\x16certificateRevocations\x128\n" +
+	"\x18covers_later_collections\x18\a \x01(\bR\x16coversLaterCollectionsB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_revocation_proto_rawDescOnce sync.Once

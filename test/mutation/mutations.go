@@ -241,6 +241,9 @@ var mutations = []mutation{
 	{"Header: no padded seat version", "internal/ledger/change.go", " && a.SizeVT() == b.SizeVT()", ""},
 	{"Offer: no seat while recovering", "internal/orderer/approval_offer.go", "return !log.isRecovering() && ", "return "},
 	{"Offer: no abandoned rotation", "internal/orderer/approval_offer.go", "&& !isAbandoned", "&& (!isAbandoned || true)"},
+	disable("Supplement: the authority's signature", "internal/supplement/profile.go", "!issuer.Companies[0].Authority.Verify(ledger.FrameMessage(domain, part.Content), part.Signature)"),
+	{"Supplement: none for a revoked client", "internal/deploy/company/followers.go", "client.RevokedAt.IsZero() && ", ""},
+	{"Supplement: none from a copy of the directory", "internal/deploy/company/followers.go", "return isOriginal && ", "return (isOriginal || true) && "},
 	disable("Update: an orderer skips no new collection", "internal/deploy/update/merge.go", "earlier.FindCollection(collection.ID) == nil"),
 	disable("Reshare: a confirmed share survives", "internal/deploy/reshare/executor.go", "t.Request.Serial <= state.RequestSerial"),
 

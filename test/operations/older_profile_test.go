@@ -29,7 +29,7 @@ func TestOlderProfileCallsContractThatReadsNewCollection(t *testing.T) {
 	c := &consortium{t: t, Deployment: harness.Start(t, harness.NewWorkload(topology), func(spec *provision.Spec) {
 		spec.OrdererFaults, spec.ExecutorFaults, spec.FilterFaults = 0, 0, 0
 	})}
-	older := c.openClient("a", "payments", "")
+	older := c.openClient("a", "payments", "--current-collections")
 	require.NoError(t, os.Remove(c.getPath("a.payments.json")))
 	const spec = "companies: [a, b]\nshards: 2\norderer_faults: 0\nexecutor_faults: 0\nfilter_faults: 0\ncollections: [{name: all, members: [a, b]}]\n"
 	c.agreeOnCollections(c.writeFile("next.yaml", spec), "a", "b")

@@ -64,6 +64,8 @@ type state struct {
 	// RecoveredOrderers has, by peer, the addresses that RecoverState found in use instead of those in Peers.
 	// They take precedence until the peer's next manifest, or an update with an exchange directory.
 	RecoveredOrderers map[string][]*wire.Endpoint `json:"recovered_orderers,omitempty"`
+	// OrdererMoves has the last change of each of the company's own orderers' addresses.
+	OrdererMoves []*wire.OrdererMove `json:"orderer_moves,omitempty"`
 	// Collections has the proposed and the accepted collections.
 	Collections map[string]*collectionState `json:"collections"`
 	// Revision is the number of the last update.

@@ -74,7 +74,9 @@ func (d *Directory) WriteManifest(inventory *wiring.Inventory, outputDirectory s
 		if err != nil {
 			return "", err
 		}
-		d.state.Manifest.Orderers = plan.ListPublishedOrderers(d.company.GetID())
+		orderers := plan.ListPublishedOrderers(d.company.GetID())
+		d.recordOrdererMoves(orderers)
+		d.state.Manifest.Orderers = orderers
 	} else if len(d.state.Manifest.Orderers) == 0 {
 		return "", errors.New("the first manifest needs --inventory")
 	}

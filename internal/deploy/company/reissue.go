@@ -47,7 +47,15 @@ func (d *Directory) ReissueClient(profilePath, newName, outputPath string) error
 	if err != nil {
 		return err
 	}
-	profile, err := member.ReissueClientProfile(d.env, original, record.Name, format1Keys, d.findOrdererAddress)
+	addsCollections, err := d.isCurrentFollower(record.Key)
+	if err != nil {
+		return err
+	}
+	client := provision.ClientSpec{Name: record.Name, Follows: record.Following != nil, Format1Keys: format1Keys}
+	profile, err := member.ReissueClientProfile(d.env, original, client, addsCollections, d.findOrdererAddress)
+	if err == nil && client.Follows {
+		record.Following, err = d.saveFollowing(profile)
+	}
 	if err != nil {
 		return err
 	}
@@ -104,6 +112,9 @@ func (d *Directory) loadIssuedProfile(member *provision.Member, path string) (pr
 	}
 	if fingerprint := transport.ComputeKeyFingerprint(certificate); len(record.CertificateFingerprint) == 0 && !profile.NeedsUpgradedClient {
 		record.CertificateFingerprint = fingerprint[:]
+	}
+	if err == nil && record.Following == nil && transport.IsFollowing(certificate, d.env.Now) {
+		record.Following, err = d.saveFollowing(profile)
 	}
 	return profile, record, err
 }

@@ -17,6 +17,7 @@ import (
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/durable"
@@ -37,6 +38,8 @@ type IssuedClient struct {
 	// Scopes is in the syntax of ParseScope, and empty for all collections at IssuedAt.
 	Scopes   []string `json:"scopes,omitempty"`
 	ReadOnly bool     `json:"read_only,omitempty"`
+	// Following is nil unless the client was issued with the right to later collections.
+	Following *Following `json:"following,omitempty"`
 	// Role has the roles, separated by commas.
 	Role                 string    `json:"role,omitempty"`
 	Readable             []string  `json:"readable,omitempty"`
@@ -71,6 +74,11 @@ func (d *Directory) recordClient(client provision.ClientSpec, profile *wire.Clie
 		HasNamedOutcomes: true, CertificateFingerprint: fingerprint[:],
 	}
 	record.setPermissions(client)
+	if client.Follows {
+		if record.Following, err = d.saveFollowing(profile); err != nil {
+			return err
+		}
+	}
 	return d.saveClient(record)
 }
 
@@ -143,6 +151,13 @@ func (d *Directory) RevokeClients(names, keys []string, outputPath string) ([]Is
 		return nil, err
 	}
 	file := submission.BuildRevocationFile(submission.IssueRevocations(authority, member.GetID(), publicKeys), member.Directory.Collections)
+	isOriginal, err := daemon.IsOriginalDirectory(d.path)
+	if err != nil {
+		return nil, err
+	}
+	// A copy may lack collections that a follower has learned, and the record of that follower.
+	file.CoversLaterCollections = !isOriginal && member.GetApprovedFormat() >= ledger.Format5 &&
+		slices.ContainsFunc(revoked, func(client IssuedClient) bool { return client.Following != nil || client.Name == "" })
 	if file.CertificateRevocations, err = d.signCertificateRevocations(authority, revoked); err != nil {
 		return nil, err
 	}

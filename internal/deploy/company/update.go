@@ -112,6 +112,10 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 	if err := d.addRevisionTag(); err != nil {
 		return 0, err
 	}
+	supplements, err := d.buildSupplements(member)
+	if err != nil {
+		return 0, err
+	}
 	return d.state.Revision, d.commitUpdates(options.OutputDirectory, func(stagingDirectory string) error {
 		for _, node := range nodes {
 			if node == options.replaced {
@@ -125,6 +129,9 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 				nodePlan = ordererPlan
 			}
 			update, err := d.buildUpdate(member, nodePlan, node)
+			if err == nil && node.Role() == ledger.RoleOrderer {
+				update.Config.Supplements = supplements
+			}
 			if err == nil {
 				err = d.saveIssuedKeys(update.Config)
 			}

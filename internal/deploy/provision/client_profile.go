@@ -12,6 +12,7 @@ import (
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/submission"
+	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -29,7 +30,9 @@ type ClientSpec struct {
 	Name string
 	// Scopes restricts the client. If it is empty, the client may use the company's current collections and read
 	// their current dependencies. No credential covers a later collection, whose log would lack the client's revocation.
-	Scopes   []Scope
+	Scopes []Scope
+	// Follows lets the company's updates give the client credentials for later collections. It excludes NamesCollection.
+	Follows  bool
 	ReadOnly bool
 	// Roles are labels that contracts see.
 	Roles []string
@@ -57,6 +60,9 @@ func (m *Member) BuildClientProfile(env Environment, client ClientSpec, getAddre
 	if client.ReadOnly && client.AdministersContracts {
 		return nil, fmt.Errorf("client %q cannot both be read-only and administer contracts", client.Name)
 	}
+	if client.Follows && client.NamesCollection() {
+		return nil, fmt.Errorf("client %q cannot follow later collections, because a scope or a prefix names one", client.Name)
+	}
 	seed, _, err := crypto.GenerateSigningKey(env.Random)
 	if err != nil {
 		return nil, fmt.Errorf("generate key of client %q: %w", client.Name, err)
@@ -73,18 +79,21 @@ func (m *Member) BuildClientProfile(env Environment, client ClientSpec, getAddre
 		credential.NotBefore = env.Now.Add(-credentialBackdating).Unix()
 		credential.NotAfter = env.Now.Add(cmp.Or(client.Lifetime, DefaultCredentialLifetime)).Unix()
 	}
-	return m.buildProfile(env, client.Name, seed, credentials, client.Format1Keys, getAddress)
+	return m.buildProfile(env, client, seed, credentials, getAddress)
 }
 
 // buildProfile adds the client's identity to credentials, which have its permissions, and signs them.
-func (m *Member) buildProfile(
-	env Environment, name string, seed []byte, credentials []*wire.Credential, format1Keys [][]byte, getAddress AddressFunc,
-) (*wire.ClientProfile, error) {
+// Of client it reads only Name, Follows and Format1Keys.
+func (m *Member) buildProfile(env Environment, client ClientSpec, seed []byte, credentials []*wire.Credential, getAddress AddressFunc) (*wire.ClientProfile, error) {
+	name, scope := client.Name, transport.ClientScope{Collections: m.listCoveredCollections(credentials)}
+	if client.Follows && len(credentials) > 0 {
+		scope.FollowsUntil = time.Unix(credentials[0].NotAfter, 0)
+	}
 	publicKey, err := crypto.DerivePublicKey(seed)
 	if err != nil {
 		return nil, err
 	}
-	identity, err := m.TLSAuthority.IssueClient(env.Random, m.GetID(), name, publicKey, env.Now, m.listCoveredCollections(credentials)...)
+	identity, err := m.TLSAuthority.IssueClient(env.Random, m.GetID(), name, publicKey, env.Now, scope)
 	if err != nil {
 		return nil, err
 	}
@@ -100,19 +109,13 @@ func (m *Member) buildProfile(
 		Tls:           identity,
 		SigningSeed:   seed,
 		IssuedAt:      env.Now.Unix(),
+		KeyRotations:  listKeyRotations(collections),
 		// No earlier profile lists this key, so it must store no outcome in format 1.
 		NeedsUpgradedClient: slices.ContainsFunc(collections, func(c *ledger.Collection) bool { return c.Format == ledger.Format1 }),
 	}
-	for _, collection := range collections {
-		if rotation := findLastRotation(collection); rotation != nil {
-			profile.KeyRotations = append(profile.KeyRotations, &wire.Change{
-				Collection: rotation.Collection, KeyEpoch: rotation.KeyEpoch, PublicKey: rotation.PublicKey,
-			})
-		}
-	}
 	for _, credential := range credentials {
 		credential.Company, credential.ClientName, credential.PublicKey = profile.Company, name, publicKey
-		credential.Format1ClientIds = submission.EncodeFormat1ClientIDs(format1Keys)
+		credential.Format1ClientIds = submission.EncodeFormat1ClientIDs(client.Format1Keys)
 		signed := submission.IssueCredential(authority, credential)
 		if signed.SizeVT() > submission.MaxCredentialBytes {
 			return nil, fmt.Errorf("credential of client %q for %s lists %d dependencies and exceeds %d bytes; give the client scopes with fewer",
@@ -196,9 +199,7 @@ func buildUnscopedCredential(collection *ledger.Collection, isReadable func(ledg
 // resolveScopes returns credentials in which only the scope is set.
 func (m *Member) resolveScopes(scopes []Scope) (credentials []*wire.Credential, _ error) {
 	if len(scopes) == 0 {
-		for _, collection := range m.Directory.Collections {
-			credentials = append(credentials, buildUnscopedCredential(collection, func(ledger.CollectionID) bool { return true }))
-		}
+		return m.ListUnscopedCredentials(), nil
 	}
 	for _, scope := range scopes {
 		collection := m.Directory.FindCollection(m.Parameters.ComputeCollectionID(scope.Collection))

@@ -65,7 +65,7 @@ func TestReissuedWildcardCoversNoLaterCollection(t *testing.T) {
 	for _, credential := range []*wire.Credential{{}, {Collection: uint64(private.ID), ReadsAllDependencies: true}} {
 		credential.Company, credential.PublicKey = 1, require.Value(crypto.DerivePublicKey(profile.SigningSeed))
 		profile.Credentials = []*wire.SignedCredential{submission.IssueCredential(require.Value(env.Suite.NewSigner(member.AuthoritySeed)), credential)}
-		reissued := require.Value(member.ReissueClientProfile(env, profile, "app", nil, provisiontest.GetUnusedAddress))
+		reissued := require.Value(member.ReissueClientProfile(env, profile, provision.ClientSpec{Name: "app"}, false, provisiontest.GetUnusedAddress))
 		require.NoError(t, submission.CheckProfileFormat(reissued))
 		if scopes := member.ListScopes(require.Value(member.VerifyCredentials(reissued))); !reflect.DeepEqual(scopes, []provision.Scope{{Collection: "a"}}) {
 			t.Errorf("the scopes are %v, expected only a, without a dependency", scopes)

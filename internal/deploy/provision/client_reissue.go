@@ -10,19 +10,27 @@ import (
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/submission"
+	"pinegate.example/cordon/internal/supplement"
 	"pinegate.example/cordon/internal/wire"
 )
 
 // ReissueClientProfile returns a current profile with the signing key, permissions and validity of original.
-// With that key, the client keeps its own outcomes and any revocation. format1Keys is as in ClientSpec.
+// With that key, the client keeps its own outcomes and any revocation. Of client it reads only Name, Follows and
+// Format1Keys. If addsCollections is set, the result has all current collections, as that of a follower may.
 func (m *Member) ReissueClientProfile(
-	env Environment, original *wire.ClientProfile, name string, format1Keys [][]byte, getAddress AddressFunc,
+	env Environment, original *wire.ClientProfile, client ClientSpec, addsCollections bool, getAddress AddressFunc,
 ) (*wire.ClientProfile, error) {
 	credentials, err := m.VerifyCredentials(original)
 	if err != nil {
 		return nil, err
 	}
-	return m.buildProfile(env, name, original.SigningSeed, credentials, format1Keys, getAddress)
+	if template := credentials[0]; addsCollections {
+		credentials = nil
+		for _, scope := range m.ListUnscopedCredentials() {
+			credentials = append(credentials, supplement.ApplyScope(template, scope))
+		}
+	}
+	return m.buildProfile(env, client, original.SigningSeed, credentials, getAddress)
 }
 
 // VerifyCredentials returns the credentials of profile, of which there is at least one, if this company has issued

@@ -53,6 +53,7 @@ func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate, approvals []
 	}
 	merged.RevokedCertificates = revoked.Encode()
 	merged.ClientSuspension = transport.MergeSuspensions(merged.ClientSuspension, changes.ClientSuspension)
+	merged.Supplements = mergeSupplements(merged.Supplements, changes.Supplements)
 	if err := mergeSecrets(merged, changes, directory); err != nil {
 		return nil, err
 	}
@@ -69,6 +70,14 @@ func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate, approvals []
 		secret.IsAbandoned = secret.KeyEpoch > 0 && (named == nil || named.IsAbandoned)
 	}
 	return merged, nil
+}
+
+// mergeSupplements keeps the credentials in current if update has none, as from a company directory that may lack revocations.
+func mergeSupplements(current, update *wire.SupplementSet) *wire.SupplementSet {
+	if update == nil || update.Collections != nil {
+		return cmp.Or(update, current)
+	}
+	return &wire.SupplementSet{Moves: update.Moves, Collections: current.GetCollections(), Cohorts: current.GetCohorts()}
 }
 
 // NewRevisionError explains the refusal of an update with revision, which the node with current has reached.
