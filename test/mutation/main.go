@@ -45,6 +45,7 @@ var dependentPackages = map[string][]string{
 	"internal/migrate":            {"test/compatibility"},
 	"internal/storage/batchlog":   {"internal/storage/votelog"},
 	"internal/stream":             {"internal/filter"},
+	"internal/supplement":         {"internal/deploy/company"},
 	"internal/submission":         {"client", "internal/executor"},
 }
 

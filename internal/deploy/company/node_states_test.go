@@ -102,6 +102,12 @@ func TestStateChangesNoManifestOrOuterUpdate(t *testing.T) {
 		for _, path := range append(c.listPaths(output+"/*orderer*"), c.listPaths(output+"/*filter*")...) {
 			update := c.readUpdate(path).Update
 			update.Config.Tls, update.Config.Revision = nil, 0
+			if set := update.Config.Supplements; set != nil {
+				var moves wire.OrdererMoves
+				c.requireNoError(moves.UnmarshalVT(set.Moves.Content))
+				moves.Revision = 0
+				set.Moves = &wire.SupplementPart{Content: wire.Encode(&moves)}
+			}
 			encoded = append(encoded, wire.Encode(update)...)
 		}
 		c.runSteps("a", func(d *Directory) error {
