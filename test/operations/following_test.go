@@ -66,7 +66,8 @@ func (c *consortium) startGateway(tokenPath string, arguments ...string) func(me
 		request := require.Value(http.NewRequestWithContext(c.t.Context(), method, address+path, strings.NewReader("seven")))
 		request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))
 		request.Header.Set("Idempotency-Key", client.NewIdempotencyKey())
-		response := require.Value(http.DefaultClient.Do(request))
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(c.t, err)
 		defer response.Body.Close()
 		return fmt.Sprint(response.StatusCode, " ", string(require.Value(io.ReadAll(response.Body))))
 	}
