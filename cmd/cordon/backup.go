@@ -12,6 +12,7 @@ import (
 	"pinegate.example/cordon/internal/clientcli"
 	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/deploy/keybackup"
+	"pinegate.example/cordon/internal/deploy/vault"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -109,7 +110,17 @@ func newCreateKeyCommand() *cobra.Command {
 		Use:   "create-key --secret-key FILE --public-key FILE",
 		Short: "Create the recovery key, to which nodes encrypt their keys",
 		Args:  cobra.NoArgs,
-		RunE:  func(*cobra.Command, []string) error { return keybackup.CreateRecoveryKey(secretPath, publicPath) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			// A script that knows nothing of the default identity thereby keeps it with its recovery key.
+			identityPath, identity, err := vault.ReadDefaultIdentity(findPrompt(command) == nil)
+			if err == nil {
+				err = keybackup.CreateRecoveryKey(secretPath, publicPath, identity)
+			}
+			if err == nil && len(identity) > 0 {
+				command.PrintErrf("%s includes %s, and so opens the company directories that this identity opens.\n", secretPath, identityPath)
+			}
+			return err
+		},
 	}
 	addRequiredFlag(command, &secretPath, "secret-key", "new `file`; keep it offline, and apart from the backups")
 	addRequiredFlag(command, &publicPath, "public-key", "new `file` for \"cordon node backup-keys\"")

@@ -8,6 +8,7 @@ import (
 	"pinegate.example/cordon/internal/deploy/company"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/specfile"
+	"pinegate.example/cordon/internal/deploy/vault"
 	"pinegate.example/cordon/internal/deploy/wiring"
 )
 
@@ -21,8 +22,9 @@ func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra
 // newDirectoryCommand returns a command that runs on the company directory at --dir, and prints the text that run returns.
 func newDirectoryCommand(use, summary string, run func(*company.Directory) (string, error)) *cobra.Command {
 	var path string
+	var getSecrets func() vault.Secrets
 	command := &cobra.Command{Use: use, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
-		directory, err := company.Open(path)
+		directory, err := company.OpenWith(path, getSecrets())
 		if err != nil {
 			return err
 		}
@@ -37,6 +39,7 @@ func newDirectoryCommand(use, summary string, run func(*company.Directory) (stri
 		return err
 	}}
 	addRequiredFlag(command, &path, "dir", "the company's `directory`")
+	getSecrets = addSecretFlags(command)
 	return command
 }
 
@@ -44,11 +47,13 @@ func newCompanyCommand() *cobra.Command {
 	return newGroupCommand("company", "Provision one company's keys and machines",
 		newCompanyInitCommand(), newManifestCommand(), newAddPeerCommand(), newBundleCommand(),
 		newReplaceNodeCommand(), newReplaceExecutorCommand(), newFinishReshareCommand(), newUpdateCommand(), newConfirmCommand(),
-		newCompanyStatusCommand(), newRecoverCommand(), newCompanyRestoreCommand(), newResumeClientsCommand())
+		newCompanyStatusCommand(), newRecoverCommand(), newCompanyRestoreCommand(), newResumeClientsCommand(), newProtectCommand())
 }
 
 func newCompanyInitCommand() *cobra.Command {
-	var path, specPath, consortiumName, manifestPath, name string
+	var path, specPath, consortiumName, manifestPath, name, description string
+	var protection company.Protection
+	var getSecrets func() vault.Secrets
 	command := &cobra.Command{Use: "init", Short: "Generate the company's keys in a new directory", Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
 		spec, err := specfile.Load(specPath)
 		consortiumID := company.ComputeConsortiumID(consortiumName)
@@ -56,10 +61,11 @@ func newCompanyInitCommand() *cobra.Command {
 			consortiumID, err = company.ReadConsortiumID(manifestPath)
 		}
 		if err == nil {
-			err = company.Initialize(path, spec, consortiumID, name)
+			protection.Secrets = getSecrets()
+			description, err = company.Initialize(path, spec, consortiumID, name, &protection)
 		}
 		if err == nil {
-			_, err = fmt.Fprintf(command.OutOrStdout(), "Generated the keys of %s in %s. Next: cordon company manifest\n", name, path)
+			_, err = fmt.Fprintf(command.OutOrStdout(), "Generated the keys of %s in %s. Next: cordon company manifest\n%s\n", name, path, description)
 		}
 		return err
 	}}
@@ -70,6 +76,8 @@ func newCompanyInitCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("consortium", "join")
 	command.MarkFlagsMutuallyExclusive("consortium", "join")
 	addRequiredFlag(command, &name, "name", "this company's `name`")
+	addRecoveryKeyFlag(command, &protection.RecoveryKeyPath)
+	getSecrets = addSecretFlags(command)
 	return command
 }
 

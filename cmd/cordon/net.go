@@ -5,6 +5,7 @@ import (
 
 	"pinegate.example/cordon/internal/deploy/company"
 	"pinegate.example/cordon/internal/deploy/specfile"
+	"pinegate.example/cordon/internal/deploy/vault"
 	"pinegate.example/cordon/internal/deploy/wiring"
 )
 
@@ -15,6 +16,7 @@ func newNetCommand() *cobra.Command {
 // planFlags holds the flags of "cordon net plan".
 type planFlags struct {
 	companyDirectory, specPath, inventoryPath, format string
+	getSecrets                                        func() vault.Secrets
 }
 
 func newNetPlanCommand() *cobra.Command {
@@ -39,6 +41,7 @@ func newNetPlanCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.specPath, "config", "", "plan all companies of this consortium `file`")
 	command.Flags().StringVar(&flags.inventoryPath, "inventory", "", "inventory `file` (default: every default)")
 	command.Flags().StringVar(&flags.format, "format", "table", "`format`: table, json or dot (Graphviz)")
+	flags.getSecrets = addSecretFlags(command)
 	command.MarkFlagsOneRequired("dir", "config")
 	command.MarkFlagsMutuallyExclusive("dir", "config")
 	return command
@@ -58,7 +61,7 @@ func (f *planFlags) buildPlan() (_ *wiring.Plan, err error) {
 		}
 		return wiring.BuildPlan(spec.GetParameters(nil), wiring.NumberCompanies(spec.Companies), inventory)
 	}
-	directory, err := company.Open(f.companyDirectory)
+	directory, err := company.OpenWith(f.companyDirectory, f.getSecrets())
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,11 @@ func newUpgradeCommand() *cobra.Command {
 		case options.IsCheckOnly:
 			return fmt.Sprintf("Format %d can be approved for %s.\n%sNothing has changed. To approve, omit --check.", ledger.CurrentFormat, list, upgradeConsequences), err
 		default:
-			return fmt.Sprintf("Approved format %d for %s.\n%sNext: cordon company update", ledger.CurrentFormat, list, upgradeConsequences), err
+			next := "Next: cordon company update"
+			if !directory.IsEncrypted() {
+				next = "The directory is not encrypted yet: cordon company protect\n" + next
+			}
+			return fmt.Sprintf("Approved format %d for %s.\n%s%s", ledger.CurrentFormat, list, upgradeConsequences, next), err
 		}
 	})
 	command.Long = summary + ".\nIt first checks the states that \"cordon company confirm\" has stored.\n\n" + upgradeConsequences

@@ -5,6 +5,7 @@ package deployment
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,6 +19,7 @@ import (
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/deploy/vault"
 	"pinegate.example/cordon/internal/keyring/keyringtest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
@@ -69,7 +71,7 @@ func (o operator) runDocumented(prefix, suffix string, environment ...string) st
 	}
 	command := exec.CommandContext(o.t.Context(), "/bin/sh", "-c", lines[index]+" "+suffix)
 	command.Dir = o.directory
-	command.Env = append([]string{"COMPANY=" + o.company, "PATH=" + filepath.Dir(harness.BuildExecutable(o.t, harness.CordonPackage))}, environment...)
+	command.Env = append([]string{"COMPANY=" + o.company, "HOME=" + o.directory + "-home", "PATH=" + filepath.Dir(harness.BuildExecutable(o.t, harness.CordonPackage))}, environment...)
 	output, err := command.CombinedOutput()
 	if err != nil {
 		o.t.Fatalf("%s: %s: %v\n%s", o.company, lines[index], err, output)
@@ -87,6 +89,15 @@ func (o operator) listConfigs() map[string]*wire.NodeConfig {
 		require.NoError(o.t, err)
 	}
 	return configs
+}
+
+// writeDecryptedState puts the plaintext of the company directory's state where the searches for keys and names find it.
+func (o operator) writeDecryptedState() {
+	var file vault.File
+	require.NoError(o.t, json.Unmarshal(require.Value(os.ReadFile(o.getPath("company", "company.json"))), &file))
+	state, _, err := file.Decrypt(vault.Secrets{IdentityPath: o.getPath("recovery.key")})
+	require.NoError(o.t, err)
+	writeFile(o.t, o.getPath("decrypted-company.json"), string(state))
 }
 
 // findFiles returns the files under root that contain one of needles, as it is or in base64 at any alignment.
@@ -118,6 +129,7 @@ func TestCompaniesProvisionSeparatelyAndGetReceipts(t *testing.T) {
 	supplier := newOperator(t, root, "supplier", "{members: [maker-a, supplier]}, {members: [maker-b, supplier]}")
 	operators, fingerprints := []operator{maker, rival, supplier}, map[string]string{}
 	for _, o := range operators {
+		o.runDocumented("cordon backup create-key", "")
 		o.runDocumented("cordon company init", "")
 		o.runDocumented("cordon net plan", "")
 		fingerprints[o.company] = o.runDocumented("cordon company manifest", "")
@@ -141,6 +153,7 @@ func TestCompaniesProvisionSeparatelyAndGetReceipts(t *testing.T) {
 	for _, o := range operators {
 		o.runDocumented("cordon company bundle", "--development")
 		o.runDocumented("cordon client issue --dir company --name operator", "")
+		o.writeDecryptedState()
 		checkKeysExistOnlyInBundles(t, root, o)
 	}
 	supplier.runDocumented("cordon client issue --dir company --name orders", "")
@@ -178,7 +191,6 @@ func TestCompaniesProvisionSeparatelyAndGetReceipts(t *testing.T) {
 		{"cordon collection upgrade", "already approved"},
 		{"cordon client revoke", "Wrote revocation.json"},
 		{"cordon collection retain", "Approved"},
-		{"cordon backup create-key", ""},
 		{"cordon company update", "Wrote revision 1"},
 	} {
 		if output := supplier.runDocumented(step.prefix, ""); !strings.Contains(output, step.expectedOutput) {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -45,7 +47,7 @@ func StartProgram(t testing.TB, executable string, environment []string, argumen
 	c.command = exec.CommandContext(ctx, executable, arguments...)
 	c.command.Cancel = func() error { return c.command.Process.Signal(os.Interrupt) }
 	c.command.WaitDelay = Timeout
-	c.command.Env = append(os.Environ(), environment...)
+	c.command.Env = slices.Concat(os.Environ(), []string{"XDG_CONFIG_HOME=" + filepath.Join(buildDirectory, "config")}, environment)
 	c.command.Stdout, c.command.Stderr = &c.stdout, &c.stderr
 	c.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	t.Cleanup(cancel)

@@ -81,7 +81,7 @@ func TestCollectionOverFormat2DependencyLimitIsProposed(t *testing.T) {
 	const partners = "bcdefghi"
 	c := ceremony{T: t, root: t.TempDir(), exchange: t.TempDir()}
 	content := "companies: [a, b, c, d, e, f, g, h, i]\n"
-	c.requireNoError(Initialize(filepath.Join(c.root, "a"), require.Value(specfile.Parse("", []byte(content))), ComputeConsortiumID("test"), "a"))
+	c.requireNoError(initializePlain(filepath.Join(c.root, "a"), require.Value(specfile.Parse("", []byte(content))), ComputeConsortiumID("test"), "a"))
 	c.runSteps("a", c.propose, c.sign, c.accept)
 	content += "collections:\n"
 	for mask := 1; mask <= ledger.MaxFormat2AddedDependencies+1; mask++ {

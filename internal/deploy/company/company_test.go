@@ -76,7 +76,7 @@ func startCeremony(t *testing.T) ceremony { return startShardedCeremony(t, 1) }
 func startShardedCeremony(t *testing.T, shardCount int) ceremony {
 	c := ceremony{T: t, root: t.TempDir(), exchange: t.TempDir(), fingerprints: map[string]string{}, shardCount: shardCount}
 	for _, name := range []string{"a", "b", "c"} {
-		c.requireNoError(Initialize(filepath.Join(c.root, name), c.parseSpec(allCollections), ComputeConsortiumID("test"), name))
+		c.requireNoError(initializePlain(filepath.Join(c.root, name), c.parseSpec(allCollections), ComputeConsortiumID("test"), name))
 		c.requireNoError(c.runStep(name, func(d *Directory) (err error) {
 			c.fingerprints[name], err = d.WriteManifest(&wiring.Inventory{}, c.exchange)
 			return err
@@ -98,12 +98,12 @@ func TestPeerNeedsFingerprintAndSameConsortium(t *testing.T) {
 		_, err := d.AddPeer(c.getManifestPath("b"), c.fingerprints["b"])
 		return err
 	}
-	c.requireError(Initialize(filepath.Join(c.root, "a"), c.parseSpec(""), ComputeConsortiumID("test"), "a"), "is not empty")
+	c.requireError(initializePlain(filepath.Join(c.root, "a"), c.parseSpec(""), ComputeConsortiumID("test"), "a"), "is not empty")
 	c.requireError(c.runStep("b", addPeer), "is not one of the other companies")
 	c.requireNoError(c.runStep("a", c.propose))
 	for _, replacement := range []struct{ directory, consortium, expected string }{{"x", "other", "another consortium name"}, {"y", "test", "keys of \"b\" differ"}} {
 		var fingerprint string
-		c.requireNoError(Initialize(filepath.Join(c.root, replacement.directory), c.parseSpec(""), ComputeConsortiumID(replacement.consortium), "b"))
+		c.requireNoError(initializePlain(filepath.Join(c.root, replacement.directory), c.parseSpec(""), ComputeConsortiumID(replacement.consortium), "b"))
 		c.requireNoError(c.runStep(replacement.directory, func(d *Directory) (err error) {
 			fingerprint, err = d.WriteManifest(&wiring.Inventory{}, c.exchange)
 			return err
@@ -208,4 +208,9 @@ func TestInitialVotingStateIsHandedOutOnce(t *testing.T) {
 	if err != nil || !strings.Contains(string(settings), "Address=10.1.1.2/24\n") {
 		t.Errorf("the inner interface has the settings %q, error %v", settings, err)
 	}
+}
+
+func initializePlain(path string, spec provision.Spec, consortiumID []byte, name string) error {
+	_, err := Initialize(path, spec, consortiumID, name, nil)
+	return err
 }

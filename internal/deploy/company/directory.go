@@ -17,6 +17,7 @@ import (
 	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/deploy/vault"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/transport"
@@ -37,6 +38,8 @@ type Directory struct {
 	env      provision.Environment
 	company  *provision.Company
 	state    state
+	// vaultKey is nil unless the state is stored encrypted.
+	vaultKey *vault.Key
 	// recoveredOutput is the absolute path of the output that Open completed, if any.
 	recoveredOutput string
 	warnings        []string
@@ -54,6 +57,8 @@ type state struct {
 	TLSAuthority  *wire.TlsIdentity          `json:"tls_authority"`
 	AuthoritySeed []byte                     `json:"authority_seed"`
 	Clusters      []provision.ClusterSecrets `json:"clusters"`
+	// RecoveryPublicKey is that of the recovery key that opens the directory, if any.
+	RecoveryPublicKey []byte `json:"recovery_public_key,omitempty"`
 	// Accept replaces MessageSecret, after which nobody can decrypt the earlier messages to this company.
 	MessageSecret []byte `json:"message_secret"`
 	// BackupMessageSecret is the MessageSecret that RecoverState replaced, unless it could decrypt an issued key.
@@ -157,30 +162,37 @@ func ReadConsortiumID(path string) ([]byte, error) {
 
 // Initialize generates the keys of the named company of spec in the directory
 // path. All companies pass the same consortiumID, parameters and company list.
-func Initialize(path string, spec provision.Spec, consortiumID []byte, name string) error {
+// It describes what opens the directory. If protection is nil, that is not encrypted.
+func Initialize(path string, spec provision.Spec, consortiumID []byte, name string, protection *Protection) (description string, _ error) {
 	id := spec.GetCompanyID(name)
 	if id == 0 {
-		return fmt.Errorf("unknown company %q; the companies are %s", name, strings.Join(spec.Companies, ", "))
+		return "", fmt.Errorf("unknown company %q; the companies are %s", name, strings.Join(spec.Companies, ", "))
 	}
 	if err := os.MkdirAll(path, 0o700); err != nil {
-		return err
+		return "", err
 	}
 	d, err := lockDirectory(path)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer d.Close()
 	if entries, err := os.ReadDir(path); err != nil || len(entries) > 0 {
-		return errors.Join(fmt.Errorf("%s is not empty; a company needs a new directory", path), err)
+		return "", errors.Join(fmt.Errorf("%s is not empty; a company needs a new directory", path), err)
 	}
 	company, err := provision.GenerateCompany(d.env, spec.GetParameters(consortiumID), id, name)
 	if err != nil {
-		return err
+		return "", err
 	}
 	if err := d.setCompany(company, spec); err != nil {
-		return err
+		return "", err
 	}
-	return errors.Join(d.saveState(), daemon.WriteIdentityFile(path), durable.SyncTree(path))
+	if protection != nil {
+		if err := d.setProtection(*protection); err != nil {
+			return "", err
+		}
+		description = d.vaultKey.Describe()
+	}
+	return description, errors.Join(d.saveState(), daemon.WriteIdentityFile(path), durable.SyncTree(path))
 }
 
 // setCompany makes the state that of a company without peers or agreements.
@@ -235,11 +247,14 @@ func lockDirectory(path string) (*Directory, error) {
 	return &Directory{path: path, lockFile: file, env: newEnvironment()}, nil
 }
 
-// Open locks and reads the directory that Initialize created.
-func Open(path string) (*Directory, error) {
+// Open is OpenWith for a directory that is not encrypted, or whose identity is where it was.
+func Open(path string) (*Directory, error) { return OpenWith(path, vault.Secrets{}) }
+
+// OpenWith locks and reads the directory that Initialize created.
+func OpenWith(path string, secrets vault.Secrets) (*Directory, error) {
 	d, err := lockDirectory(path)
 	if err == nil {
-		if err = d.loadState(); err == nil {
+		if err = d.loadState(secrets); err == nil {
 			err = d.recoverOutput()
 		}
 		if err == nil {
@@ -264,9 +279,9 @@ func (d *Directory) Close() {
 	_ = d.lockFile.Close()
 }
 
-func (d *Directory) loadState() error {
+func (d *Directory) loadState(secrets vault.Secrets) error {
 	path := filepath.Join(d.path, stateName)
-	if err := readJSON(path, &d.state, &d.state.FormatVersion); err != nil {
+	if err := d.readState(secrets); err != nil {
 		return err
 	}
 	s := &d.state
@@ -286,10 +301,6 @@ func (d *Directory) loadState() error {
 		RefusedKeyCount: s.RefusedKeyCount, ReleaseKeys: s.ReleaseKeys,
 	}
 	return nil
-}
-
-func (d *Directory) saveState() error {
-	return writeJSON(filepath.Join(d.path, stateName), d.state, 0o600)
 }
 
 func (d *Directory) getName() string { return d.state.Manifest.Company.Name }

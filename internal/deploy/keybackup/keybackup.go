@@ -25,17 +25,54 @@ const (
 	secretKeyType = "CORDON RECOVERY SECRET KEY"
 	publicKeyType = "CORDON RECOVERY PUBLIC KEY"
 	nodeKeysType  = "CORDON NODE KEYS"
+	// A block of identityType may follow that of secretKeyType.
+	identityType = "CORDON DIRECTORY IDENTITY"
 
 	maxFileBytes = 64 << 20
 )
 
-// CreateRecoveryKey writes a new key pair to two files, which must not exist.
-func CreateRecoveryKey(secretPath, publicPath string) error {
+// RecoveryKey is the content of a recovery key's secret file.
+type RecoveryKey struct {
+	Secret, PublicKey []byte
+	// DirectoryIdentity is empty, or the text of an age identity that opens company directories.
+	DirectoryIdentity []byte
+}
+
+// LoadRecoveryKey reads a secret file of CreateRecoveryKey.
+func LoadRecoveryKey(path string) (*RecoveryKey, error) {
+	text, err := boundedfile.Read(path, maxFileBytes)
+	if err != nil {
+		return nil, err
+	}
+	return DecodeRecoveryKey(path, text)
+}
+
+// DecodeRecoveryKey is LoadRecoveryKey for a file that was read.
+func DecodeRecoveryKey(path string, text []byte) (*RecoveryKey, error) {
+	secret, err := decodeBlock(path, text, secretKeyType)
+	if err != nil {
+		return nil, err
+	}
+	pair, err := seal.NewCollectionKey(secret)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	_, rest := pem.Decode(text)
+	identity, _ := decodeBlock(path, rest, identityType) // The key works without it.
+	return &RecoveryKey{Secret: secret, PublicKey: pair.GetPublicKey(), DirectoryIdentity: identity}, nil
+}
+
+// CreateRecoveryKey writes a new key pair to two files, which must not exist. directoryIdentity may be empty.
+func CreateRecoveryKey(secretPath, publicPath string, directoryIdentity []byte) error {
 	secret, publicKey, err := seal.GenerateMessageKey(rand.Reader)
 	if err = errors.Join(err, durable.CheckCreatable(secretPath), durable.CheckCreatable(publicPath)); err != nil {
 		return err
 	}
-	if err := createFile(secretPath, encodeBlock(secretKeyType, secret)); err != nil {
+	text := encodeBlock(secretKeyType, secret)
+	if len(directoryIdentity) > 0 {
+		text = append(text, encodeBlock(identityType, directoryIdentity)...)
+	}
+	if err := createFile(secretPath, text); err != nil {
 		return err
 	}
 	return createFile(publicPath, encodeBlock(publicKeyType, publicKey))
