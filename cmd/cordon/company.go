@@ -189,7 +189,7 @@ func newClientCommand() *cobra.Command {
 		client.Follows = !isFixed && !client.NamesCollection()
 		text := "Wrote " + outputPath + "\nIt will learn no later collection."
 		if client.Follows {
-			text = "Wrote " + outputPath + "\nIt will learn every later collection, until you revoke it or issue another profile with its name."
+			text = "Wrote " + outputPath + "\nIt will learn every later collection, until it expires or is revoked."
 		}
 		return text, directory.IssueClient(client, outputPath)
 	})

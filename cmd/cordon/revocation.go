@@ -39,10 +39,6 @@ func formatClients(clients []company.IssuedClient) (string, error) {
 		return moment.Format(time.DateOnly)
 	}
 	rows := []string{"NAME\tACCESS\tSCOPE\tROLE\tISSUED\tEXPIRES\tREVOKED\tKEY"}
-	isFollower := map[string]bool{}
-	for _, client := range company.ListFollowers(clients, time.Now()) {
-		isFollower[client.Key] = true
-	}
 	for _, client := range clients {
 		access := "read-write"
 		if client.ReadOnly {
@@ -56,7 +52,7 @@ func formatClients(clients []company.IssuedClient) (string, error) {
 		if client.ServesUsers {
 			access += ",users"
 		}
-		if isFollower[client.Key] {
+		if client.IsFollower(time.Now()) {
 			access += ",follows"
 		}
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%q\t%s\t%s\t%s\t%s", cmp.Or(client.Name, "?"), access, cmp.Or(strings.Join(client.Scopes, " "), "*"),

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -60,7 +61,7 @@ const initCommand = "company init --dir @company --config @consortium.yaml --con
 func TestBackupOfDefaultDirectoryOpensOnAnotherMachine(t *testing.T) {
 	lost := newOperatorMachine(t, t.TempDir())
 	output := lost.runCommand(initCommand)
-	identityPath := strings.TrimSuffix(strings.Fields(output[strings.Index(output, lost.configDirectory):])[0], ".")
+	identityPath := regexp.MustCompile(regexp.QuoteMeta(lost.configDirectory) + `.*identity\.txt`).FindString(output)
 	if mode := require.Value(os.Stat(identityPath)).Mode(); mode != 0o600 {
 		t.Errorf("%s has the mode %s, expected 0600", identityPath, mode)
 	}

@@ -242,7 +242,7 @@ var mutations = []mutation{
 	{"Offer: no seat while recovering", "internal/orderer/approval_offer.go", "return !log.isRecovering() && ", "return "},
 	{"Offer: no abandoned rotation", "internal/orderer/approval_offer.go", "&& !isAbandoned", "&& (!isAbandoned || true)"},
 	disable("Supplement: the authority's signature", "internal/supplement/profile.go", "!issuer.Companies[0].Authority.Verify(ledger.FrameMessage(domain, part.Content), part.Signature)"),
-	{"Supplement: none for a revoked client", "internal/deploy/company/followers.go", "client.RevokedAt.IsZero() && ", ""},
+	{"Supplement: none for a revoked client", "internal/deploy/company/followers.go", "c.RevokedAt.IsZero() && ", ""},
 	{"Supplement: none from a copy of the directory", "internal/deploy/company/followers.go", "return isOriginal && ", "return (isOriginal || true) && "},
 	disable("Update: an orderer skips no new collection", "internal/deploy/update/merge.go", "earlier.FindCollection(collection.ID) == nil"),
 	disable("Reshare: a confirmed share survives", "internal/deploy/reshare/executor.go", "t.Request.Serial <= state.RequestSerial"),

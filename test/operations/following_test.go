@@ -91,7 +91,6 @@ func TestProfileLearnsNewCollection(t *testing.T) {
 	} {
 		profiles[name] = c.issueClientWith(name, flags)
 	}
-	c.runAs("maker", "client issue --name renewed --output %s", c.getPath("renewal.json"))
 	// Not even root can store a supplement for these.
 	for _, name := range []string{"command", "revoker"} {
 		require.NoError(t, os.Mkdir(c.getPath(name+".json"+supplement.FileSuffix), 0o500))
@@ -121,10 +120,12 @@ func TestProfileLearnsNewCollection(t *testing.T) {
 		t.Errorf("the gateway answered %s, expected a receipt", response)
 	}
 	expectFailure(t, "unauthorized", "put", "maker+supplier", "price", "x", profiles["revoker"])
-	for _, name := range []string{"before", "during", "fixed", "scoped", "prefixed", "expired", "renewed"} {
+	for _, name := range []string{"before", "during", "fixed", "scoped", "prefixed", "expired"} {
 		expectFailure(t, "unknown collection", "get", "maker+supplier", "price", profiles[name])
 	}
-	c.expectOutput("seven", "get", "maker+supplier", "price", "--profile", c.getPath("renewal.json"))
+	c.expectOutput("seven", "get", "maker+supplier", "price", profiles["renewed"])
+	require.NoError(t, os.Remove(c.getPath("renewed.json")))
+	expectFailure(t, "no credential", "get", "maker+supplier", "price", c.issueClientWith("renewed", "--scope maker"))
 	harness.RunCommand(t, submitDuring...)
 
 	// The executors must refuse this client, also if no orderer does.

@@ -78,16 +78,9 @@ func (d *Directory) listMissingScopes(cohort string, scopes []*wire.Credential) 
 	return indexes, nil
 }
 
-// ListFollowers returns those of clients, a result of ListClients, that get credentials for later collections at now.
-// A profile stops following when it is revoked, expires, or is renewed by a later one of its name.
-func ListFollowers(clients []IssuedClient, now time.Time) (followers []IssuedClient) {
-	for index, client := range clients {
-		isRenewed := index+1 < len(clients) && clients[index+1].Name == client.Name
-		if client.Following != nil && client.RevokedAt.IsZero() && client.ExpiresAt.After(now) && !isRenewed {
-			followers = append(followers, client)
-		}
-	}
-	return followers
+// IsFollower reports whether the client gets credentials for later collections at now.
+func (c IssuedClient) IsFollower(now time.Time) bool {
+	return c.Following != nil && c.RevokedAt.IsZero() && c.ExpiresAt.After(now)
 }
 
 // hasAllRevocations reports whether the directory may give its clients further credentials. No revocation is
@@ -95,14 +88,6 @@ func ListFollowers(clients []IssuedClient, now time.Time) (followers []IssuedCli
 func (d *Directory) hasAllRevocations() (bool, error) {
 	isOriginal, err := daemon.IsOriginalDirectory(d.path)
 	return isOriginal && !d.hasSuspendedClients(), err
-}
-
-// isCurrentFollower reports whether the next update would give the recorded client with key its missing credentials.
-func (d *Directory) isCurrentFollower(key string) (bool, error) {
-	clients, clientsErr := d.ListClients()
-	hasAllRevocations, err := d.hasAllRevocations()
-	isFollower := slices.ContainsFunc(ListFollowers(clients, d.env.Now), func(client IssuedClient) bool { return client.Key == key })
-	return hasAllRevocations && isFollower, errors.Join(clientsErr, err)
 }
 
 // recordOrdererMoves adds to state.OrdererMoves those of orderers that have another address in the manifest.
@@ -127,7 +112,7 @@ func (d *Directory) buildSupplements(member *provision.Member) (*wire.Supplement
 		return nil, err
 	}
 	set := &wire.SupplementSet{Moves: supplement.SignMoves(authority, &wire.OrdererMoves{Revision: d.state.Revision, Moves: d.state.OrdererMoves})}
-	followers := ListFollowers(clients, d.env.Now)
+	followers := slices.DeleteFunc(clients, func(client IssuedClient) bool { return !client.IsFollower(d.env.Now) })
 	if !hasAllRevocations {
 		if len(followers) > 0 {
 			d.warnings = append(d.warnings, `no client learns a new collection from this update, because the directory may lack revocations; compare "cordon client list" `+

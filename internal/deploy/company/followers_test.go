@@ -114,16 +114,16 @@ func TestOnlyValidFollowersGetCredentials(t *testing.T) {
 			files[name] = c.issueProfile(d, provision.ClientSpec{Name: name, Follows: name != "fixed"})
 			d.env.Now = d.env.Now.Add(11 * time.Minute)
 		}
-		c.issueProfile(d, provision.ClientSpec{Name: "renewed"})
+		files["renewal"] = c.issueProfile(d, provision.ClientSpec{Name: "renewed"})
 		require.Value(d.RevokeClients([]string{"revoked"}, nil, filepath.Join(t.TempDir(), "revocation")))
 		d.env.Now = d.env.Now.Add(6 * time.Minute)
 	})
 	for name, file := range files {
-		if hasCredentials := findSupplement(set, file).Collections != nil; hasCredentials != (name == "valid") {
+		if hasCredentials := findSupplement(set, file).Collections != nil; hasCredentials != (name == "valid" || name == "renewed") {
 			t.Errorf("client %s: hasCredentials is %t", name, hasCredentials)
 		}
 	}
-	for _, name := range []string{"renewed", "fixed"} {
+	for _, name := range []string{"renewal", "fixed"} {
 		if count := len(c.reissueProfile(d, files[name]).Credentials); count != 1 {
 			t.Errorf("the reissued profile of %s has %d credentials, expected 1", name, count)
 		}

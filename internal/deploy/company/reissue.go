@@ -47,12 +47,12 @@ func (d *Directory) ReissueClient(profilePath, newName, outputPath string) error
 	if err != nil {
 		return err
 	}
-	addsCollections, err := d.isCurrentFollower(record.Key)
+	hasAllRevocations, err := d.hasAllRevocations()
 	if err != nil {
 		return err
 	}
 	client := provision.ClientSpec{Name: record.Name, Follows: record.Following != nil, Format1Keys: format1Keys}
-	profile, err := member.ReissueClientProfile(d.env, original, client, addsCollections, d.findOrdererAddress)
+	profile, err := member.ReissueClientProfile(d.env, original, client, client.Follows && hasAllRevocations, d.findOrdererAddress)
 	if err == nil && client.Follows {
 		record.Following, err = d.saveFollowing(profile)
 	}
