@@ -119,14 +119,14 @@ func (a logAdapter) DemandNextBlock() { a.log.deliverer.DemandNextBlock() }
 func (a logAdapter) GetBlockInterval() time.Duration { return a.log.schedule.GetInterval() }
 
 func (a logAdapter) GetBudgetInterval() time.Duration {
-	return a.log.budgetShare.GetToleratedInterval()
+	return a.log.schedule.GetToleratedInterval()
 }
 
 func (a logAdapter) NoteOrderable(transactionCount int) {
 	a.log.schedule.NoteOrderable(transactionCount)
 }
 
-func (a logAdapter) GetBatchInterval() time.Duration { return a.log.intake.GetBatchInterval() }
+func (a logAdapter) GetBatchInterval() time.Duration { return a.log.schedule.GetBatchInterval() }
 
 func (a logAdapter) GetAdmissionTime() time.Time { return a.log.getAdmissionTime() }
 

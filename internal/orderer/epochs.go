@@ -22,10 +22,10 @@ type pastEpoch struct {
 func (l *collectionLog) buildConsensusConfig() consensus.Config {
 	config := consensus.Config{
 		Self: l.self, Directory: l.directory, Collection: l.collection, Committee: l.committee, Signer: l.signer,
-		GetTimeoutExtension: l.budgetShare.GetTimeoutExtension, IsFormerMember: l.isExcludedPeer, SharesDependent: l.sharesDependent,
-		GetPeakLateness: l.budgetShare.GetPeakLateness,
+		GetTimeoutExtension: l.schedule.GetTimeoutExtension, IsFormerMember: l.isExcludedPeer, SharesDependent: l.sharesDependent,
+		GetPeakLateness: l.schedule.GetPeakLateness,
 		GetBlockInterval: func() time.Duration {
-			return max(l.schedule.GetInterval(), l.budgetShare.GetToleratedInterval())
+			return max(l.schedule.GetInterval(), l.schedule.GetToleratedInterval())
 		},
 		Speeds: l.prober.Table, Fetcher: l.fetcher, Bodies: l.bodies, Lanes: l.mempool,
 	}

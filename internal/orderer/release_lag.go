@@ -39,6 +39,6 @@ func (l *collectionLog) measureExecutionLag() (sustainedLag time.Duration, isOve
 	if timing.GetRemaining(vector.ReleaseTimeout, l.releaseLag.releasedAt, now) > 0 {
 		sustainedLag = max(l.releaseLag.peakLag, l.releaseLag.previousPeakLag)
 	}
-	deliveredAt, isOwed := l.budgetShare.Slowdown.FindOldestUnanswered()
+	deliveredAt, isOwed := l.schedule.Slowdown.FindOldestUnanswered()
 	return sustainedLag, isOwed && now.Sub(deliveredAt) > max(sustainedLag, vector.MaxReadLateness)
 }

@@ -2075,7 +2075,7 @@ func (x *VersionHold) GetIsRequested() bool {
 	return false
 }
 
-// BlockInterval asks for fewer blocks in all shared collections of the sender's company, because its cluster is overloaded.
+// BlockInterval asks for fewer blocks in all collections of the sender's company, because its cluster is overloaded.
 type BlockInterval struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1 for 31.25 ms to 15 for 4 s. Zero withdraws the request.

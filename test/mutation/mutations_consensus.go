@@ -54,7 +54,7 @@ func init() {
 		{"Budget: work beyond the window causes a slowdown", "internal/orderer/flowcontrol/slowdown.go", "return selected", "return 0"},
 		{"Budget: a leader obeys 2f+1 requests", "internal/orderer/flowcontrol/requests.go", "findStep(2*t.", "findStep(t."},
 		{"Budget: a voter tolerates f+1 requests", "internal/orderer/flowcontrol/requests.go", "findStep(t.parameters.OrdererFaults+1", "findStep(1"},
-		{"Budget: a measurement takes f+1 orderers", "internal/orderer/flowcontrol/budget.go", "findStep(b.parameters.OrdererFaults+1", "findStep(1"},
+		{"Budget: a measurement takes f+1 orderers", "internal/orderer/flowcontrol/budget.go", "findStep(rank,", "findStep(1,"},
 		disable("Budget: a request has at most the longest interval", "internal/orderer/flowcontrol/budget.go", "received > maxIntervalStep"),
 		disable("Budget: the checkpoint timer follows from the parent", "internal/ledger/header.go",
 			"header.getCheckpointTimer() != p.deriveCheckpointTimer(&header.Header, parent)"),

@@ -43,7 +43,8 @@ func (b *pendingBatch) hasReads() bool { return len(b.minimums) > 0 }
 // batcher groups the submissions of one section into batches. The submissions of a batch read the same
 // dependencies, so that one of them waits only for the dependencies that it reads.
 type batcher struct {
-	env node.Env
+	env      node.Env
+	schedule *flowcontrol.Schedule
 	// verifyBatch takes a batch that has closed, or that has earlyVerificationCount unverified submissions.
 	verifyBatch func(*pendingBatch)
 	// open holds batches that are not empty, oldest first.
@@ -52,8 +53,8 @@ type batcher struct {
 	timer    node.Timer
 }
 
-func newBatcher(env node.Env, verifyBatch func(*pendingBatch)) *batcher {
-	b := &batcher{env: env, verifyBatch: verifyBatch}
+func newBatcher(env node.Env, schedule *flowcontrol.Schedule, verifyBatch func(*pendingBatch)) *batcher {
+	b := &batcher{env: env, schedule: schedule, verifyBatch: verifyBatch}
 	b.timer = env.NewTimer(func() {
 		for len(b.open) > 0 {
 			b.closeBatch(b.open[0])
@@ -62,9 +63,7 @@ func newBatcher(env node.Env, verifyBatch func(*pendingBatch)) *batcher {
 	return b
 }
 
-// addSubmission adds to an open batch, which closes about one interval after the previous one, at the
-// given phase. The batches of a cluster's origins then share syncs and availability votes.
-func (b *batcher) addSubmission(submission *ledger.Submission, admitted *waiter, phase, interval time.Duration) {
+func (b *batcher) addSubmission(submission *ledger.Submission, admitted *waiter) {
 	batch := b.selectBatch(submission, admitted)
 	batch.reservedBytes += admitted.reservedBytes
 	batch.submissions = append(batch.submissions, submission)
@@ -78,7 +77,7 @@ func (b *batcher) addSubmission(submission *ledger.Submission, admitted *waiter,
 		b.verifyBatch(batch)
 	}
 	if !b.timer.IsRunning() {
-		b.timer.Reset(flowcontrol.GetDelayInPhase(b.closedAt, phase, interval, b.env.Now()))
+		b.timer.Reset(b.schedule.GetBatchDelay(b.closedAt))
 	}
 }
 

@@ -30,8 +30,6 @@ type owedBlock struct {
 	// answeredWork and oldestDeliveredAt are those of the backlog at deliveredAt.
 	answeredWork      float64
 	oldestDeliveredAt time.Time
-	// transactionCount is only for the pacer.
-	transactionCount int
 }
 
 func (b *backlog) getWork() float64 { return b.deliveredWork - b.answeredWork }
@@ -47,7 +45,7 @@ func (b *backlog) addBlock(height uint64, work float64, hasRelease bool, now tim
 		b.answeredWork = b.deliveredWork
 	case !hasRelease:
 	case count < maxBacklogBlocks:
-		b.owed = append(b.owed, owedBlock{height, now, b.deliveredWork, work, b.answeredWork, b.oldestDeliveredAt, 0})
+		b.owed = append(b.owed, owedBlock{height, now, b.deliveredWork, work, b.answeredWork, b.oldestDeliveredAt})
 	default:
 		b.owed[count-1].height, b.owed[count-1].deliveredWork = height, b.deliveredWork
 	}

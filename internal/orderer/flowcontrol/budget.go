@@ -11,8 +11,17 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// A collection is active for one interval and activityTimeout after each batch or block.
-const activityTimeout = time.Second
+const (
+	// A collection is active for one interval and activityTimeout after each batch or block.
+	activityTimeout = time.Second
+	// A timer of probePeriod measures how long an event waits for a core and for the event loop. Unlike the latency of a
+	// message, its lateness includes neither the network nor any delay that a peer chooses.
+	probePeriod = 23 * time.Millisecond
+	// A transaction takes about eventsPerTransaction successive events, each of which may wait maxUnloadedLateness on idle cores.
+	eventsPerTransaction, maxUnloadedLateness = 16, time.Millisecond
+	// An overload that persists at minBlocksPerSecond has another cause than the number of blocks.
+	minBlocksPerSecond = 32
+)
 
 // company is the exchange of intervals with the orderers of one company, which may be this orderer's own.
 type company struct {
@@ -25,41 +34,51 @@ type company struct {
 	received requestTable
 }
 
-// Budget holds the block intervals that an orderer requests, and those that it has received.
+// Budget holds the block interval that an orderer requests, and those that it has received. See journal/slow-survivors.md.
 type Budget struct {
 	env        node.Env
 	parameters ledger.Parameters
 	self       ledger.NodeID
-	probe      *probe
-	controller controller
+	// utilization counts the blocks of all collections.
+	utilization  utilization
+	controller   controller
+	probe        node.Timer
+	probeDueAt   time.Time
+	peakLateness decayingValue
+	// firewallDelay is that of the release at releasedAt. sharedActiveAt is the last activity in a shared collection.
+	firewallDelay              time.Duration
+	releasedAt, sharedActiveAt time.Time
 	// measurements holds the step of each controller in this cluster, and sentMeasurement the last that this one sent.
 	measurements    requestTable
 	sentMeasurement sentRequest
 
-	shares    []*Share
+	schedules []*Schedule
 	companies []*company
 }
 
-// NewBudget returns a budget without an interval. handleLateness receives each sample that StartSample causes.
-func NewBudget(env node.Env, parameters ledger.Parameters, self ledger.NodeID, handleLateness func(time.Duration)) *Budget {
+// NewBudget returns a budget without an interval.
+func NewBudget(env node.Env, parameters ledger.Parameters, self ledger.NodeID) *Budget {
 	b := &Budget{
-		env: env, parameters: parameters, self: self,
-		controller:   controller{queueingDelays: timing.NewMedianWindow(firewallSampleCount)},
-		measurements: requestTable{parameters: parameters},
+		env: env, parameters: parameters, self: self, measurements: requestTable{parameters: parameters},
+		peakLateness: decayingValue{halfLife: time.Second},
 	}
-	b.probe = newProbe(env, func(lateness time.Duration) {
-		handleLateness(lateness)
-		b.updateInterval(lateness)
-	})
+	b.probe = env.NewTimer(b.updateInterval)
 	return b
 }
 
-// StartSample measures the lateness of one timer, unless that is running. An idle orderer thus runs no timer.
-func (b *Budget) StartSample() { b.probe.startSample() }
+// startProbe runs on activity, so an idle orderer runs no timer.
+func (b *Budget) startProbe() {
+	if !b.probe.IsRunning() {
+		b.probeDueAt = b.env.Now().Add(probePeriod)
+		b.probe.Reset(probePeriod)
+	}
+}
 
-// AddQueueingDelay takes the samples of Pacer.HandleQueueingDelay.
-func (b *Budget) AddQueueingDelay(delay time.Duration) {
-	b.controller.queueingDelays.AddSample(delay)
+// noteRelease omits the private collection while other members would see the request that its load causes.
+func (b *Budget) noteRelease(released owedBlock, isShared bool, now time.Time) {
+	if isShared || timing.GetRemaining(activityTimeout+MaxInterval, b.sharedActiveAt, now) == 0 {
+		b.firewallDelay, b.releasedAt = released.getDelay(now), now
+	}
 }
 
 func (b *Budget) getOrAddCompany(id ledger.CompanyID) *company {
@@ -86,17 +105,29 @@ func (b *Budget) HandleInterval(from ledger.NodeID, message *wire.BlockInterval)
 }
 
 // updateInterval takes each sample of the probe, which keeps running until every request is withdrawn.
-func (b *Budget) updateInterval(lateness time.Duration) {
+func (b *Budget) updateInterval() {
 	now, activeCount := b.env.Now(), 0
+	lateness := min(max(now.Sub(b.probeDueAt), 0), time.Second)
+	b.peakLateness.raiseValue(float64(lateness), now)
 	activityWindow := activityTimeout + b.getRequestedStep(now).getInterval()
-	for _, share := range b.shares {
-		if !share.activeAt.IsZero() && timing.GetRemaining(activityWindow, share.activeAt, now) > 0 {
+	for _, s := range b.schedules {
+		if !s.activeAt.IsZero() && timing.GetRemaining(activityWindow, s.activeAt, now) > 0 {
 			activeCount++
 		} else {
-			share.activeAt = time.Time{}
+			s.activeAt = time.Time{}
 		}
 	}
-	b.controller.addLateness(lateness, activeCount, now)
+	limit := max(time.Duration(activeCount)*time.Second/minBlocksPerSecond, periodsPerInterval*maxPeriod)
+	delay := eventsPerTransaction * (lateness - maxUnloadedLateness)
+	// One late release must not last for a whole increasePeriod.
+	if timing.GetRemaining(increasePeriod*2/3, b.releasedAt, now) > 0 {
+		delay = max(delay, b.firewallDelay)
+	}
+	if activeCount == 0 {
+		limit = 0
+	}
+	b.controller.addSample(min(delay, limit), probePeriod+lateness)
+	b.controller.step = min(b.controller.step, selectStep(limit))
 	if measured := b.controller.step; b.sentMeasurement.isOutdated(measured, now) {
 		b.sentMeasurement = sentRequest{measured, now}
 		b.measurements.addRequest(b.self, measured, now)
@@ -110,15 +141,28 @@ func (b *Budget) updateInterval(lateness time.Duration) {
 			b.updateRequest(c, 0, now)
 		}
 	}
-	if activeCount > 0 && (requested > 0 || b.controller.lateDuration > 0) {
-		b.probe.startSample()
+	if activeCount > 0 && (requested > 0 || b.controller.excessDuration > 0) {
+		b.startProbe()
 	}
 }
 
-// getRequestedStep follows f+1 overloaded orderers, since they delay every quorum. It also follows this orderer alone,
-// because the peers' measurements may be queued behind the overload. A single request has no effect.
+// getRequestedStep follows the slowest orderer that every quorum needs: the (f+1)th, if a disconnected one counts as slowest.
+// It also follows this orderer alone, because the peers' measurements may be queued behind the overload. A single request has no effect.
 func (b *Budget) getRequestedStep(now time.Time) step {
-	return max(b.controller.step, b.measurements.findStep(b.parameters.OrdererFaults+1, (*request).getCurrentStep, now))
+	rank := b.parameters.OrdererFaults + 1
+	for index := range b.parameters.OrdererCount() {
+		if rank > 1 && b.env.IsLinkDown(b.self.Cluster().Orderer(index)) {
+			rank--
+		}
+	}
+	return max(b.controller.step, b.measurements.findStep(rank, (*request).getCurrentStep, now))
+}
+
+// HandleLinkDown forgets the measurement of peer, which must not count both as disconnected and as slow.
+func (b *Budget) HandleLinkDown(peer ledger.NodeID) {
+	if peer.Cluster() == b.self.Cluster() {
+		b.measurements.addRequest(peer, 0, b.env.Now())
+	}
 }
 
 func (b *Budget) updateRequest(c *company, requested step, now time.Time) {

@@ -19,6 +19,7 @@ type clockEnv struct {
 	now time.Time
 	// requestedSteps holds the requests that each orderer has been sent.
 	requestedSteps map[ledger.NodeID][]uint32
+	disconnected   []ledger.NodeID
 }
 
 type stoppedTimer struct{ node.Timer }
@@ -30,6 +31,8 @@ func (e *clockEnv) Now() time.Time                      { return e.now }
 func (e *clockEnv) NewTimer(func()) node.Timer          { return stoppedTimer{} }
 func (e *clockEnv) advanceClock(duration time.Duration) { e.now = e.now.Add(duration) }
 
+func (e *clockEnv) IsLinkDown(peer ledger.NodeID) bool { return slices.Contains(e.disconnected, peer) }
+
 func (e *clockEnv) Send(message *wire.Message, recipients ...ledger.NodeID) {
 	for _, id := range recipients {
 		if interval := message.GetBlockInterval(); interval != nil && !interval.IsMeasurement {
@@ -40,28 +43,27 @@ func (e *clockEnv) Send(message *wire.Message, recipients ...ledger.NodeID) {
 
 func newTestBudget() (*Budget, *clockEnv) {
 	env := &clockEnv{now: time.Unix(1e9, 0), requestedSteps: map[ledger.NodeID][]uint32{}}
-	return NewBudget(env, ledger.Parameters{ShardCount: 1, OrdererFaults: 1}, ownCluster.Orderer(0), func(time.Duration) {}), env
+	return NewBudget(env, ledger.Parameters{ShardCount: 1, OrdererFaults: 1}, ownCluster.Orderer(0)), env
 }
 
-// addShares adds shareCount collections with partner, and returns the last.
-func addShares(b *Budget, shareCount int, partner ledger.CompanyID) (share *Share) {
-	for range shareCount {
-		share = b.NewShare(ledger.CollectionID(len(b.shares) + 1))
-		share.SetMembers([]ledger.CompanyID{ownCluster.Company, partner})
+// addSchedules adds count collections with partner, and returns the last.
+func addSchedules(b *Budget, count int, partner ledger.CompanyID) (schedule *Schedule) {
+	for range count {
+		schedule = b.NewSchedule(ledger.CollectionID(len(b.schedules)+1), true)
+		schedule.SetMembers([]ledger.CompanyID{ownCluster.Company, partner})
 	}
-	return share
+	return schedule
 }
 
-// runProbe keeps shares active for duration. The samples cycle through latenesses.
-func runProbe(b *Budget, shares []*Share, duration time.Duration, latenesses ...time.Duration) {
+// runProbe keeps schedules active for duration. The samples cycle through latenesses.
+func runProbe(b *Budget, schedules []*Schedule, duration time.Duration, latenesses ...time.Duration) {
 	env := b.env.(*clockEnv)
 	for index, end := 0, env.now.Add(duration); env.now.Before(end); index++ {
-		b.StartSample()
-		for _, share := range shares {
-			share.NoteActivity()
+		for _, schedule := range schedules {
+			schedule.NoteActivity()
 		}
 		env.advanceClock(probePeriod + latenesses[index%len(latenesses)])
-		b.probe.finishSample()
+		b.updateInterval()
 	}
 }
 
@@ -71,10 +73,10 @@ func sendRequests(t *testing.T, b *Budget, requested uint32, cluster ledger.Clus
 	}
 }
 
-func requireIntervals(t *testing.T, share *Share, expectedObeyed, expectedTolerated time.Duration) {
+func requireIntervals(t *testing.T, schedule *Schedule, expectedObeyed, expectedTolerated time.Duration) {
 	t.Helper()
-	share.NoteDelivery()
-	if obeyed, tolerated := share.GetObeyedInterval(), share.GetToleratedInterval(); obeyed != expectedObeyed || tolerated != expectedTolerated {
+	schedule.deliveredAt = schedule.budget.env.Now()
+	if obeyed, tolerated := schedule.getObeyedInterval(), schedule.GetToleratedInterval(); obeyed != expectedObeyed || tolerated != expectedTolerated {
 		t.Fatalf("obeyed and tolerated intervals are %v and %v, expected %v and %v", obeyed, tolerated, expectedObeyed, expectedTolerated)
 	}
 }
@@ -88,41 +90,41 @@ func requireRequest(t *testing.T, b *Budget, expected time.Duration) {
 
 func TestVotersTolerateEveryIntervalThatLeaderObeys(t *testing.T) {
 	b, env := newTestBudget()
-	share, unrelated := addShares(b, 1, partnerCluster.Company), addShares(b, 1, 3)
+	schedule, unrelated := addSchedules(b, 1, partnerCluster.Company), addSchedules(b, 1, 3)
 	sendRequests(t, b, 15, ownCluster, 1)
 	sendRequests(t, b, 15, partnerCluster, 0, 0)
-	requireIntervals(t, share, 0, 0)
+	requireIntervals(t, schedule, 0, 0)
 	sendRequests(t, b, 13, partnerCluster, 1)
-	requireIntervals(t, share, 0, 2*time.Second)
+	requireIntervals(t, schedule, 0, 2*time.Second)
 	sendRequests(t, b, 12, partnerCluster, 2)
-	requireIntervals(t, share, 1500*time.Millisecond, 2*time.Second)
+	requireIntervals(t, schedule, 1500*time.Millisecond, 2*time.Second)
 	requireIntervals(t, unrelated, 0, 0)
 
 	sendRequests(t, b, 2, partnerCluster, 0, 1, 2)
 	sendRequests(t, b, 1, partnerCluster, 0, 1, 2)
-	requireIntervals(t, share, minInterval, 2*time.Second)
+	requireIntervals(t, schedule, minInterval, 2*time.Second)
 	env.advanceClock(toleranceMargin)
-	requireIntervals(t, share, minInterval, minInterval)
+	requireIntervals(t, schedule, minInterval, minInterval)
 	env.advanceClock(requestTimeout - toleranceMargin)
-	requireIntervals(t, share, 0, minInterval)
+	requireIntervals(t, schedule, 0, minInterval)
 	env.advanceClock(toleranceMargin)
-	requireIntervals(t, share, 0, 0)
+	requireIntervals(t, schedule, 0, 0)
 }
 
 func TestFirstBlockOfInactiveCollectionDoesNotWait(t *testing.T) {
 	b, env := newTestBudget()
-	share := addShares(b, 1, partnerCluster.Company)
+	schedule := addSchedules(b, 1, partnerCluster.Company)
 	sendRequests(t, b, 11, partnerCluster, 0, 1, 2)
-	requireIntervals(t, share, time.Second, time.Second)
-	if env.advanceClock(time.Second + activityTimeout); share.GetObeyedInterval() != 0 {
-		t.Errorf("the obeyed interval is %v, expected 0", share.GetObeyedInterval())
+	requireIntervals(t, schedule, time.Second, time.Second)
+	if env.advanceClock(time.Second + activityTimeout); schedule.getObeyedInterval() != 0 {
+		t.Errorf("the obeyed interval is %v, expected 0", schedule.getObeyedInterval())
 	}
 }
 
 func TestInvalidMessagesAreRefused(t *testing.T) {
 	b, _ := newTestBudget()
 	sender := partnerCluster.Orderer(0)
-	if b.NewShare(1).Slowdown.HandleRequest(sender, &wire.BudgetRequest{Step: uint32(maxSlowdownStep) + 1}) == nil {
+	if b.NewSchedule(1, true).Slowdown.HandleRequest(sender, &wire.BudgetRequest{Step: uint32(maxSlowdownStep) + 1}) == nil {
 		t.Error("a request above maxSlowdownStep was accepted")
 	}
 	if b.HandleInterval(sender, &wire.BlockInterval{Step: uint32(maxIntervalStep) + 1}) == nil {
@@ -146,27 +148,41 @@ func TestPeersMeasurementsNeedAnHonestOrderer(t *testing.T) {
 	requireRequest(t, b, 0)
 }
 
+func TestRequestFollowsTheSlowestPeerThatEveryQuorumNeeds(t *testing.T) {
+	b, env := newTestBudget()
+	slow, other := ownCluster.Orderer(1), ownCluster.Orderer(2)
+	require.NoError(t, b.HandleInterval(slow, &wire.BlockInterval{Step: 11, IsMeasurement: true}))
+	requireRequest(t, b, 0)
+	env.disconnected = []ledger.NodeID{other}
+	b.HandleLinkDown(other)
+	requireRequest(t, b, time.Second)
+	// A faulty peer cannot count twice by closing its own connection.
+	env.disconnected = []ledger.NodeID{slow}
+	b.HandleLinkDown(slow)
+	requireRequest(t, b, 0)
+}
+
 func TestStallsOfOtherTenantsAreNoOverload(t *testing.T) {
 	b, env := newTestBudget()
-	share := addShares(b, 35, partnerCluster.Company)
-	if runProbe(b, b.shares, time.Millisecond, 900*time.Millisecond); share.GetTimeoutExtension() != maxDelayExtension {
-		t.Errorf("after one stall, the extension is %v, expected %v", share.GetTimeoutExtension(), maxDelayExtension)
+	schedule := addSchedules(b, 35, partnerCluster.Company)
+	if runProbe(b, b.schedules, time.Millisecond, 900*time.Millisecond); schedule.GetTimeoutExtension() != maxDelayExtension {
+		t.Errorf("after one stall, the extension is %v, expected %v", schedule.GetTimeoutExtension(), maxDelayExtension)
 	}
-	if runProbe(b, b.shares, time.Minute, 0, 40*time.Millisecond, 40*time.Millisecond); len(env.requestedSteps) > 0 {
+	if runProbe(b, b.schedules, time.Minute, 0, 40*time.Millisecond, 40*time.Millisecond); len(env.requestedSteps) > 0 {
 		t.Errorf("stalls in two of three samples caused the requests %v", env.requestedSteps)
 	}
 }
 
 func TestShortOverloadCausesShortInterval(t *testing.T) {
 	b, env := newTestBudget()
-	addShares(b, 35, partnerCluster.Company)
-	active := b.shares
-	addShares(b, 1, 3)
-	runProbe(b, active, 250*time.Millisecond, 27*time.Millisecond, 6*time.Millisecond)
+	addSchedules(b, 35, partnerCluster.Company)
+	active := b.schedules
+	addSchedules(b, 1, 3)
+	runProbe(b, active, 250*time.Millisecond, 27*time.Millisecond, 7*time.Millisecond)
 	requireRequest(t, b, 3*minInterval)
 	runProbe(b, active, 5*decreasePeriod, 0)
-	if actual := env.requestedSteps[partnerCluster.Orderer(0)]; !slices.Equal(actual, []uint32{4, 3, 1, 0}) {
-		t.Errorf("an orderer of the partner got the steps %v, expected 4, 3 after a period with late samples, 1 and 0", actual)
+	if actual := env.requestedSteps[partnerCluster.Orderer(0)]; !slices.Equal(actual, []uint32{4, 3, 2, 1, 0}) {
+		t.Errorf("an orderer of the partner got the steps %v, expected 4 to 0", actual)
 	}
 	if actual := env.requestedSteps[ledger.ClusterID{Company: 3}.Orderer(0)]; actual != nil {
 		t.Errorf("a partner without an active collection got the steps %v", actual)
@@ -175,25 +191,41 @@ func TestShortOverloadCausesShortInterval(t *testing.T) {
 
 func TestIntervalFollowsLatenessAndActiveCollections(t *testing.T) {
 	b, _ := newTestBudget()
-	addShares(b, 200, partnerCluster.Company)
-	runProbe(b, b.shares[:35], 10*time.Second, 7*time.Millisecond)
-	if interval := b.controller.step.getInterval(); interval < 180*time.Millisecond || interval > 250*time.Millisecond {
-		t.Fatalf("a lateness of 7 ms gives the interval %v, expected about %d times as much", interval, eventsPerTransaction)
-	}
-	runProbe(b, b.shares, 3*time.Second, 100*time.Millisecond)
+	addSchedules(b, 200, partnerCluster.Company)
+	runProbe(b, b.schedules[:35], 10*time.Second, 17*time.Millisecond)
+	requireRequest(t, b, 250*time.Millisecond)
+	runProbe(b, b.schedules, 3*time.Second, 300*time.Millisecond)
 	requireRequest(t, b, MaxInterval)
-	runProbe(b, b.shares[:2], MaxInterval+2*activityTimeout, 100*time.Millisecond)
-	requireRequest(t, b, 2*time.Second/minBlocksPerSecond)
+	runProbe(b, b.schedules[:16], MaxInterval+2*activityTimeout, 300*time.Millisecond)
+	requireRequest(t, b, 16*time.Second/minBlocksPerSecond)
 }
 
-func TestSlowFirewallIsAnOverload(t *testing.T) {
-	b, _ := newTestBudget()
-	addShares(b, 250, partnerCluster.Company)
-	for range firewallSampleCount {
-		b.AddQueueingDelay(2 * maxQueueingDelay)
+// Other members see the request, so it follows only a latency that every shared collection has.
+func TestOnlyAFirewallThatDelaysAllSharedCollectionsCausesARequest(t *testing.T) {
+	const slow, fast = maxUnloadedLatency + 300*time.Millisecond, maxUnloadedLatency
+	for name, test := range map[string]struct {
+		latencies   []time.Duration
+		isShared    bool
+		sharedCount int
+		expected    time.Duration
+	}{
+		"all are slow":                   {[]time.Duration{slow}, true, 30, 250 * time.Millisecond},
+		"a fifth of the blocks is not":   {[]time.Duration{slow, slow, slow, slow, fast}, true, 30, 0},
+		"the private one is slow":        {[]time.Duration{slow}, false, 30, 0},
+		"only the private one is active": {[]time.Duration{slow}, false, 0, 6 * minInterval},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b, env := newTestBudget()
+			addSchedules(b, test.sharedCount, partnerCluster.Company)
+			b.NewSchedule(100, false)
+			runProbe(b, b.schedules, probePeriod, 0)
+			for index := range 100 {
+				b.noteRelease(owedBlock{deliveredAt: env.now.Add(-test.latencies[index%len(test.latencies)])}, test.isShared, env.now)
+				runProbe(b, b.schedules, probePeriod, 0)
+			}
+			requireRequest(t, b, test.expected)
+			runProbe(b, b.schedules, 6*time.Second, 0)
+			requireRequest(t, b, 0)
+		})
 	}
-	runProbe(b, b.shares, decreasePeriod/2, 0)
-	requireRequest(t, b, 250*time.Second/maxBlocksPerSecond)
-	runProbe(b, b.shares, 4*time.Second, 0)
-	requireRequest(t, b, 0)
 }

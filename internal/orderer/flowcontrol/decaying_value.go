@@ -21,6 +21,15 @@ func (d *decayingValue) getValue(now time.Time) float64 {
 
 func (d *decayingValue) setValue(value float64, now time.Time) { d.value, d.updatedAt = value, now }
 
+func (d *decayingValue) getDuration(now time.Time) time.Duration {
+	return time.Duration(d.getValue(now))
+}
+
+// raiseValue keeps the maximum.
+func (d *decayingValue) raiseValue(value float64, now time.Time) {
+	d.setValue(max(d.getValue(now), value), now)
+}
+
 // addValue returns the sum.
 func (d *decayingValue) addValue(added float64, now time.Time) float64 {
 	d.setValue(d.getValue(now)+added, now)

@@ -169,7 +169,7 @@ func (c *modelCluster) orderBlock(now time.Duration) {
 	block.remainingTime = time.Duration(transactionCount) * time.Second / time.Duration(c.capacity)
 	c.height, c.unexecuted = block.height, append(c.unexecuted, block)
 	for _, origin := range c.origins {
-		origin.queue.NoteDelivered(block.height, credits, transactionCount)
+		origin.queue.NoteDelivered(block.height, credits)
 	}
 }
 

@@ -6,13 +6,13 @@ import (
 	"pinegate.example/cordon/internal/timing"
 )
 
-// periodMultiple is a common multiple of all periods. Its divisors are at most a factor of 1.5 apart.
-const periodMultiple = 96 * time.Millisecond
+// maxPeriod is a multiple of all periods. They are at most a factor of 1.5 apart, except for the last one.
+const maxPeriod = 96 * time.Millisecond
 
-// roundUpToPeriod returns the shortest period of at least interval, or else the longest one.
+// roundUpToPeriod returns the shortest period of at least interval, or else maxPeriod.
 func roundUpToPeriod(interval time.Duration) time.Duration {
 	period := minBlockInterval
-	for period < min(interval, saturatedInterval) || periodMultiple%period != 0 {
+	for period < min(interval, maxPeriod) || maxPeriod%period != 0 {
 		period += time.Millisecond
 	}
 	return period
@@ -33,10 +33,10 @@ func (s *periodSelector) addNotarizationTime(sample time.Duration) {
 
 // selectPeriod keeps the last period while that is near the ideal one, since a change takes the origins a few blocks.
 func (s *periodSelector) selectPeriod(costInterval time.Duration) time.Duration {
-	ideal := max(costInterval, s.notarizationTime.GetSmoothed()*3/2)
+	ideal := max(costInterval, min(s.notarizationTime.GetSmoothed()*3/2, saturatedInterval))
 	// One slow voter makes the quorum wait a little longer, for the slowest of the others. The next period is up to
 	// half as long again, so a period stays while a notarization still fits in it.
-	minPeriod := max(costInterval*5/6, s.notarizationTime.GetSmoothed()*9/8)
+	minPeriod := max(costInterval*5/6, min(s.notarizationTime.GetSmoothed()*9/8, saturatedInterval))
 	if s.period < minPeriod || s.period > ideal*3/2 {
 		s.period = roundUpToPeriod(ideal * 5 / 6)
 	}

@@ -10,24 +10,24 @@ import (
 const (
 	// phaseResolution is the width of a bucket of arrivalPhases.
 	phaseResolution  = 500 * time.Microsecond
-	phaseBucketCount = int(periodMultiple / phaseResolution)
+	phaseBucketCount = int(maxPeriod / phaseResolution)
 	// phaseDecay is the weight that earlier arrivals keep at each proposal.
 	phaseDecay = 31.0 / 32
-	// offsetDecay is the number of blocks over which LeaderClock follows a lower offset.
+	// offsetDecay is the number of blocks over which leaderClock follows a lower offset.
 	offsetDecay = 64
 )
 
-// LeaderClock is a clock on which a collection's origins agree to about a millisecond, whatever their own clocks
+// leaderClock is a clock on which a collection's origins agree to about a millisecond, whatever their own clocks
 // show. It is the leader's clock, less the shortest recent time from a proposal to its delivery.
-// It only selects when batches close, so wrong values delay none by more than 1.5 times saturatedInterval.
-type LeaderClock struct {
+// It only selects when batches close, so wrong values delay none by more than 1.5 batch intervals.
+type leaderClock struct {
 	offset time.Duration
 	// period is the leader's, or zero.
 	period time.Duration
 }
 
-// NoteDelivered takes each delivered block.
-func (c *LeaderClock) NoteDelivered(header *ledger.Header, now time.Time) {
+// noteDelivered takes each delivered block.
+func (c *leaderClock) noteDelivered(header *ledger.Header, now time.Time) {
 	c.period = 0
 	if header.PeriodMs > 0 {
 		c.period = roundUpToPeriod(time.Duration(header.PeriodMs) * time.Millisecond)
@@ -39,20 +39,8 @@ func (c *LeaderClock) NoteDelivered(header *ledger.Header, now time.Time) {
 	}
 }
 
-// GetBatchInterval returns the multiple of the leader's period that suits this cluster's load.
-func (c *LeaderClock) GetBatchInterval(pacer *Pacer) time.Duration {
-	if c.period == 0 {
-		return pacer.GetBatchInterval()
-	}
-	ownInterval := min(pacer.GetBlockInterval(false), saturatedInterval)
-	return max(ownInterval.Truncate(c.period), c.period)
-}
-
-// GetPhase returns the offset of the clock's multiples from those of the local clock.
-func (c *LeaderClock) GetPhase() time.Duration { return -c.offset }
-
-// GetDelayInPhase returns the time until getNextInPhase, or zero if that has passed or the clock has stepped back.
-func GetDelayInPhase(previous time.Time, phase, period time.Duration, now time.Time) time.Duration {
+// getDelayInPhase returns the time until getNextInPhase, or zero if that has passed or the clock has stepped back.
+func getDelayInPhase(previous time.Time, phase, period time.Duration, now time.Time) time.Duration {
 	return timing.GetRemaining(getNextInPhase(previous, phase, period).Sub(previous), previous, now)
 }
 
@@ -62,12 +50,12 @@ func getNextInPhase(previous time.Time, phase, period time.Duration) time.Time {
 	return previous.Add(period - phase).Round(period).Add(phase)
 }
 
-// arrivalPhases is a histogram of the times, modulo periodMultiple, at which transactions became
+// arrivalPhases is a histogram of the times, modulo maxPeriod, at which transactions became
 // orderable at the leader. Origins close their batches together, so the arrivals come in bursts.
 type arrivalPhases [phaseBucketCount]float64
 
 func (a *arrivalPhases) addArrival(transactionCount int, now time.Time) {
-	a[now.Sub(now.Truncate(periodMultiple))/phaseResolution] += float64(transactionCount)
+	a[now.Sub(now.Truncate(maxPeriod))/phaseResolution] += float64(transactionCount)
 }
 
 func (a *arrivalPhases) applyDecay() {
@@ -78,7 +66,7 @@ func (a *arrivalPhases) applyDecay() {
 }
 
 // findBestPhase returns the offset from the multiples of period at which proposals would have
-// minimized the recent transactions' wait. The period must divide periodMultiple.
+// minimized the recent transactions' wait. The period must divide maxPeriod.
 func (a *arrivalPhases) findBestPhase(period time.Duration) time.Duration {
 	bucketCount := int(period / phaseResolution)
 	var folded arrivalPhases

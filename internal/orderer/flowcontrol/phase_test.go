@@ -35,12 +35,12 @@ func TestOriginsWithDifferentClocksCloseBatchesTogether(t *testing.T) {
 	const interval = 16 * time.Millisecond
 	var expected time.Time
 	for _, skew := range []time.Duration{0, 5 * time.Millisecond, -1003 * time.Millisecond} {
-		var clock LeaderClock
+		var clock leaderClock
 		for height := range 1000 {
 			header := &ledger.Header{Header: wire.Header{TimestampNs: getTestTime(16 * height).UnixNano()}}
-			clock.NoteDelivered(header, getTestTime(16*height+10+height%3).Add(skew))
+			clock.noteDelivered(header, getTestTime(16*height+10+height%3).Add(skew))
 		}
-		closedAt := getNextInPhase(getTestTime(20_000).Add(skew), clock.GetPhase(), interval).Add(-skew)
+		closedAt := getNextInPhase(getTestTime(20_000).Add(skew), -clock.offset, interval).Add(-skew)
 		if skew == 0 {
 			expected = closedAt
 		} else if difference := closedAt.Sub(expected); difference.Abs() > 100*time.Microsecond {
@@ -82,13 +82,15 @@ func TestPeriodCoversTheNotarizationAndIgnoresJitter(t *testing.T) {
 }
 
 func TestFaultyLeaderCannotMoveTheBatchIntervalOutOfRange(t *testing.T) {
-	saturated := &Pacer{}
+	saturated, _ := newTestSchedule(false)
+	idle, _ := newTestSchedule(false)
 	deliverLoad(saturated, 100, 40_000)
 	for _, periodMs := range []uint32{0, 1, 7, 33, math.MaxUint32} {
-		var clock LeaderClock
-		clock.NoteDelivered(&ledger.Header{Header: wire.Header{PeriodMs: periodMs}}, getTestTime(0))
-		if interval := clock.GetBatchInterval(saturated); interval < saturatedInterval/2 || interval > saturatedInterval {
-			t.Errorf("a period of %d ms gives a batch interval of %v", periodMs, interval)
+		for _, s := range []*Schedule{saturated, idle} {
+			s.clock.noteDelivered(&ledger.Header{Header: wire.Header{PeriodMs: periodMs}}, getTestTime(0))
+		}
+		if interval := saturated.GetBatchInterval(); interval < saturatedInterval/2 || interval > saturatedInterval*3/2 || idle.GetBatchInterval() > saturatedInterval {
+			t.Errorf("a period of %d ms gives a batch interval of %v, and of %v in an idle cluster", periodMs, interval, idle.GetBatchInterval())
 		}
 	}
 }

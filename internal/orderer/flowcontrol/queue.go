@@ -260,21 +260,16 @@ func (q *AdmissionQueue) scheduleServing() {
 }
 
 // NoteDelivered takes each delivered block with a batch of this cluster, and the credits of those batches.
-// The cluster executes transactionCount transactions of the block, including those of other clusters.
-func (q *AdmissionQueue) NoteDelivered(height uint64, credits, transactionCount int) {
+func (q *AdmissionQueue) NoteDelivered(height uint64, credits int) {
 	q.window.noteDelivered(height, float64(credits), true, q.env.Now())
-	if owed := q.window.owed; len(owed) > 0 {
-		owed[len(owed)-1].transactionCount = max(transactionCount, credits/ledger.ComputeCredits(1, 0))
-	}
 	q.scheduleServing()
 }
 
-// NoteAnswered takes the height of a verified release. If that block was unanswered, it returns when it was delivered,
-// and how many small transactions its work equals.
-func (q *AdmissionQueue) NoteAnswered(height uint64) (deliveredAt time.Time, transactionCount int, found bool) {
+// NoteAnswered takes the height of a verified release. If that block was unanswered, it returns when it was delivered.
+func (q *AdmissionQueue) NoteAnswered(height uint64) (deliveredAt time.Time, found bool) {
 	last, found := q.window.noteAnswered(height, q.env.Now())
 	q.scheduleServing()
-	return last.deliveredAt, last.transactionCount, found && last.height == height
+	return last.deliveredAt, found && last.height == height
 }
 
 // GetAdmittedBytes returns the size of the admitted submissions that are unanswered.

@@ -10,20 +10,36 @@ import (
 )
 
 const (
-	// A collection with more than turnTransactionCount transactions per budget interval does not wait for its turn.
+	// sharedIntervalFactor accounts for the many shared collections, whose blocks every member pays for.
+	sharedIntervalFactor = 2.5
+	// A shared collection is paced as if assumedCollectionCount collections had as many blocks and batches.
+	assumedCollectionCount = 8
+	// A firewall latency beyond maxUnloadedLatency is a delay. The filters' deadlines count, since they follow the slowest executors.
+	maxUnloadedLatency = 80 * time.Millisecond
+	// With amortizingCount transactions per shard, which declare about amortizingWork, a block's fixed cost is a small part of its total.
+	amortizingCount, amortizingWork = 256, 8 * time.Millisecond
+	// A private or busy collection has up to periodsPerInterval blocks in a requested interval.
+	periodsPerInterval = 2
+	// A collection with more than turnTransactionCount transactions per requested interval does not wait for its turn.
 	turnTransactionCount = 16
-	// Turns are multiples of turnResolution on the clock, so that several collections share wake-ups, socket writes and syncs.
-	turnResolution = time.Second / 32
-	// budgetCheckPeriod bounds how long a leader keeps obeying a budget interval that has been withdrawn.
+	// budgetCheckPeriod bounds how long a leader keeps obeying an interval that has been withdrawn.
 	budgetCheckPeriod = 250 * time.Millisecond
 )
 
-// Schedule applies the pacer to the proposals of one collection.
+// Schedule decides when the batches of one collection close, and when its leader proposes.
+// Most of a small block's cost is fixed, so fewer blocks free CPU time for transactions.
 type Schedule struct {
-	pacer      *Pacer
-	collection *ledger.Collection
-	shardCount int
-	env        node.Env
+	Slowdown Slowdown
+
+	budget   *Budget
+	isShared bool
+	members  []*company
+	// activeAt is the time of the last batch or block, or zero once the collection is inactive.
+	activeAt, deliveredAt time.Time
+	// utilization counts only this collection, since other members see the intervals of a shared one.
+	utilization utilization
+	clock       leaderClock
+
 	proposedAt time.Time
 	// waitingSince is when the first batch after proposedAt became orderable, or zero.
 	waitingSince time.Time
@@ -34,28 +50,84 @@ type Schedule struct {
 }
 
 // NewSchedule returns a schedule that allows a proposal at once.
-func NewSchedule(env node.Env, pacer *Pacer, collection *ledger.Collection, shardCount int) *Schedule {
-	return &Schedule{env: env, pacer: pacer, collection: collection, shardCount: shardCount}
+func (b *Budget) NewSchedule(collection ledger.CollectionID, isShared bool) *Schedule {
+	s := &Schedule{budget: b, isShared: isShared, Slowdown: newSlowdown(b, collection, isShared)}
+	b.schedules = append(b.schedules, s)
+	return s
 }
 
-func (s *Schedule) isShared() bool { return len(s.collection.Committee) > 1 }
+// NoteDelivered takes each delivered block, of which this cluster executes the given batches and transactions.
+func (s *Schedule) NoteDelivered(header *ledger.Header, batchCount, transactionCount int) {
+	s.deliveredAt = s.budget.env.Now()
+	s.clock.noteDelivered(header, s.deliveredAt)
+	s.budget.utilization.addBlock(1, batchCount, transactionCount, s.deliveredAt)
+	s.utilization.addBlock(assumedCollectionCount, batchCount, transactionCount, s.deliveredAt)
+}
+
+// getDelay returns the part of the block's age that fewer blocks could save.
+func (o owedBlock) getDelay(now time.Time) time.Duration {
+	return time.Duration(float64(max(now.Sub(o.deliveredAt)-maxUnloadedLatency, 0)) * float64(amortizingWork) / (float64(amortizingWork) + o.work))
+}
+
+// getBusyInterval returns the interval of a private or busy collection under a requested interval or a delay.
+func getBusyInterval(interval time.Duration) time.Duration {
+	return min(interval/periodsPerInterval, maxPeriod)
+}
+
+func (s *Schedule) getUtilization() *utilization {
+	if s.isShared {
+		return &s.utilization
+	}
+	return &s.budget.utilization
+}
+
+// GetInterval returns the minimum time between blocks without a request. Every voter computes about the same value.
+func (s *Schedule) GetInterval() time.Duration {
+	if s.isShared {
+		return time.Duration(sharedIntervalFactor * float64(s.utilization.getInterval()))
+	}
+	interval := s.budget.utilization.getInterval()
+	if owed := s.Slowdown.window.owed; len(owed) > 0 {
+		return max(interval, getBusyInterval(owed[0].getDelay(s.budget.env.Now())))
+	}
+	return interval
+}
+
+// GetBatchInterval returns the time between an origin's batches for one section.
+func (s *Schedule) GetBatchInterval() time.Duration {
+	if period := s.clock.period; period > 0 && !s.isShared {
+		// A faulty leader's period must not delay the batches of an unloaded cluster.
+		interval := max(s.GetInterval(), s.GetToleratedInterval())
+		return min(max(interval.Truncate(period), period), roundUpToPeriod(max(interval*3/2, saturatedInterval)))
+	}
+	// Orderers with similar estimates agree on a power of two.
+	interval, limit := saturatedInterval, max(s.getUtilization().getInterval(), s.GetToleratedInterval())*4/3
+	for interval > limit {
+		interval /= 2
+	}
+	return interval
+}
+
+// GetBatchDelay returns the time until the batch after that of closedAt closes. A cluster's origins close theirs
+// together, so that they share syncs and availability votes.
+func (s *Schedule) GetBatchDelay(closedAt time.Time) time.Duration {
+	return getDelayInPhase(closedAt, -s.clock.offset, s.GetBatchInterval(), s.budget.env.Now())
+}
 
 func (s *Schedule) getStages() node.LeaderStages {
-	if s.isShared() {
+	if s.isShared {
 		return node.StagesOfSharedLeader
 	}
 	return node.StagesOfPrivateLeader
 }
 
-// GetInterval returns the minimum time between this orderer's proposals.
-func (s *Schedule) GetInterval() time.Duration { return s.pacer.GetBlockInterval(s.isShared()) }
-
 // getBudgetDelay returns the time until the collection's turn in budgetInterval. It ends sooner once transactionCount
 // transactions have together waited as long as turnTransactionCount would, so a busy collection gets more blocks.
 func (s *Schedule) getBudgetDelay(transactionCount int, budgetInterval time.Duration) time.Duration {
 	// Each collection has its own phase, or the collections that caused an overload would keep proposing together.
-	phase := time.Duration(uint64(s.collection.ID) % uint64(budgetInterval)).Truncate(turnResolution)
-	since, now := cmp.Or(s.waitingSince, s.proposedAt), s.env.Now()
+	// Phases are multiples of minInterval, so that several collections share wake-ups, socket writes and syncs.
+	phase := time.Duration(uint64(s.Slowdown.collection) % uint64(budgetInterval)).Truncate(minInterval)
+	since, now := cmp.Or(s.waitingSince, s.proposedAt), s.budget.env.Now()
 	return min(
 		timing.GetRemaining(budgetInterval, since.Add(-phase).Truncate(budgetInterval).Add(phase), now),
 		timing.GetRemaining(budgetInterval*turnTransactionCount/time.Duration(max(transactionCount, 1)), since, now),
@@ -63,48 +135,55 @@ func (s *Schedule) getBudgetDelay(transactionCount int, budgetInterval time.Dura
 }
 
 // GetProposalDelay returns how long the leader must wait before it asks again to propose transactionCount transactions.
-// budgetInterval is what the members' block budgets allow. Like any interval, it delays only a block whose cost is mostly fixed.
-func (s *Schedule) GetProposalDelay(transactionCount int, budgetInterval time.Duration) time.Duration {
-	interval := s.GetInterval()
+// An interval delays only a block whose cost is mostly fixed.
+func (s *Schedule) GetProposalDelay(transactionCount int) time.Duration {
+	now, requested := s.budget.env.Now(), s.getObeyedInterval()
+	delay, maxDelay := timing.GetRemaining(s.GetInterval(), s.proposedAt, now), timing.GetRemaining(saturatedInterval, s.proposedAt, now)
+	if !s.isShared {
+		period := s.selectPeriod()
+		if delay = getDelayInPhase(s.proposedAt, s.arrivals.findBestPhase(period), period, now); period <= saturatedInterval {
+			maxDelay = delay
+		}
+	} else if requested > 0 {
+		delay = max(delay, timing.GetRemaining(getBusyInterval(requested), s.proposedAt, now), s.getBudgetDelay(transactionCount, requested))
+	}
 	switch {
 	case transactionCount >= ledger.MaxTransactionsPerBlock/2:
 		return 0
-	case transactionCount >= amortizingCount*s.shardCount:
-		interval = min(interval, saturatedInterval)
-	case budgetInterval > 0:
-		return max(timing.GetRemaining(interval, s.proposedAt, s.env.Now()), s.getBudgetDelay(transactionCount, budgetInterval))
+	case transactionCount >= amortizingCount*s.budget.parameters.ShardCount:
+		return min(delay, maxDelay)
 	}
-	if !s.isShared() && interval <= saturatedInterval {
-		period := s.periods.selectPeriod(interval)
-		return GetDelayInPhase(s.proposedAt, s.arrivals.findBestPhase(period), period, s.env.Now())
-	}
-	return timing.GetRemaining(interval, s.proposedAt, s.env.Now())
+	return delay
+}
+
+func (s *Schedule) selectPeriod() time.Duration {
+	return s.periods.selectPeriod(max(s.GetInterval(), s.getObeyedInterval()))
 }
 
 // NoteOrderable takes each batch when a block could first hold it.
 func (s *Schedule) NoteOrderable(transactionCount int) {
-	s.arrivals.addArrival(transactionCount, s.env.Now())
-	s.waitingSince = cmp.Or(s.waitingSince, s.env.Now())
+	s.arrivals.addArrival(transactionCount, s.budget.env.Now())
+	s.waitingSince = cmp.Or(s.waitingSince, s.budget.env.Now())
 }
 
 // NoteProposal starts the next interval, and returns the period for the block's header.
 func (s *Schedule) NoteProposal() (periodMs uint32) {
 	if !s.waitingSince.IsZero() {
-		s.env.RecordLatency(s.getStages().Pacing, s.env.Now().Sub(s.waitingSince))
+		s.budget.env.RecordLatency(s.getStages().Pacing, s.budget.env.Now().Sub(s.waitingSince))
 	}
-	s.proposedAt, s.waitingSince, s.isNotarizing = s.env.Now(), time.Time{}, true
+	s.proposedAt, s.waitingSince, s.isNotarizing = s.budget.env.Now(), time.Time{}, true
 	s.arrivals.applyDecay()
-	if s.isShared() {
+	if s.isShared {
 		return 0
 	}
-	return uint32(s.periods.selectPeriod(s.GetInterval()).Milliseconds())
+	return uint32(s.selectPeriod().Milliseconds())
 }
 
 // NoteNotarized runs whenever this leader has no proposal that awaits its notarization.
 func (s *Schedule) NoteNotarized() {
 	if s.isNotarizing {
 		s.isNotarizing = false
-		s.env.RecordLatency(s.getStages().Notarization, s.env.Now().Sub(s.proposedAt))
-		s.periods.addNotarizationTime(s.env.Now().Sub(s.proposedAt))
+		s.budget.env.RecordLatency(s.getStages().Notarization, s.budget.env.Now().Sub(s.proposedAt))
+		s.periods.addNotarizationTime(s.budget.env.Now().Sub(s.proposedAt))
 	}
 }

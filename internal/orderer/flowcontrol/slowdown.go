@@ -53,6 +53,7 @@ func (s step) computeVoteDelay(work, byteWork time.Duration) time.Duration {
 type Slowdown struct {
 	budget     *Budget
 	collection ledger.CollectionID
+	isShared   bool
 	// window counts the declared nanoseconds of all work that this cluster executes, whichever origin has admitted it.
 	window window
 	lag    lagMonitor
@@ -62,10 +63,18 @@ type Slowdown struct {
 	toVoters   sentRequest
 	// voters are the recipients of toVoters.
 	voters []ledger.NodeID
-	// peakWorkSeconds is the highest work of the recent proposals, and peakByteWorkSeconds that of their bytes.
-	peakWorkSeconds, peakByteWorkSeconds decayingValue
+	// peakWork is the highest work of the recent proposals, and peakByteWork that of their bytes.
+	peakWork, peakByteWork decayingValue
 	// HasByteSlowdowns is the rule of the last committed block. Orderers of v0.3.0 refuse a step above maxSlowdownStep.
 	HasByteSlowdowns bool
+}
+
+func newSlowdown(b *Budget, collection ledger.CollectionID, isShared bool) Slowdown {
+	peak := decayingValue{halfLife: 2 * MaxInterval}
+	return Slowdown{
+		budget: b, collection: collection, isShared: isShared, window: newWindow(float64(minLateBacklogWork) / windowsPerBacklog),
+		requests: requestTable{parameters: b.parameters}, peakWork: peak, peakByteWork: peak,
+	}
 }
 
 // AddBlock takes a delivered block's work for this cluster. hasRelease means that the cluster will release a bundle or
@@ -82,7 +91,9 @@ func (w *Slowdown) AddBlock(height uint64, work time.Duration, hasRelease bool, 
 // NoteAnswered takes the height of a verified release, and reports whether this orderer's request has changed.
 func (w *Slowdown) NoteAnswered(height uint64, voters []ledger.NodeID) (hasChanged bool) {
 	if now := w.budget.env.Now(); height > w.window.answeredHeight {
-		w.window.noteAnswered(height, now)
+		if last, found := w.window.noteAnswered(height, now); found {
+			w.budget.noteRelease(last, w.isShared, now)
+		}
 		w.progressAt = now
 		var lag time.Duration
 		if deliveredAt, found := w.FindOldestUnanswered(); found {
@@ -172,20 +183,13 @@ func (w *Slowdown) HandleLinkUp(peer ledger.NodeID) {
 // NoteProposal takes the work of a proposed block and of its bytes, and returns how long after its arrival this voter may vote for it.
 func (w *Slowdown) NoteProposal(work, byteWork time.Duration) (voteDelay time.Duration) {
 	now := w.budget.env.Now()
-	w.peakWorkSeconds.setValue(max(w.peakWorkSeconds.getValue(now), work.Seconds()), now)
-	w.peakByteWorkSeconds.setValue(max(w.peakByteWorkSeconds.getValue(now), byteWork.Seconds()), now)
+	w.peakWork.raiseValue(float64(work), now)
+	w.peakByteWork.raiseValue(float64(byteWork), now)
 	return w.requests.getObeyedStep(now).computeVoteDelay(work, byteWork)
 }
 
 // getTimeoutExtension returns the delay of a commit that the other voters' vote delays explain.
 func (w *Slowdown) getTimeoutExtension() time.Duration {
 	now := w.budget.env.Now()
-	tolerated := w.requests.getToleratedStep(now)
-	if tolerated == 0 {
-		return 0
-	}
-	getPeak := func(seconds *decayingValue) time.Duration {
-		return time.Duration(seconds.getValue(now) * float64(time.Second))
-	}
-	return delaysPerCommit * tolerated.computeVoteDelay(getPeak(&w.peakWorkSeconds), getPeak(&w.peakByteWorkSeconds))
+	return delaysPerCommit * w.requests.getToleratedStep(now).computeVoteDelay(w.peakWork.getDuration(now), w.peakByteWork.getDuration(now))
 }

@@ -24,7 +24,7 @@ func (l partnerLoad) runForMinute(t *testing.T) (maxLag time.Duration, height ui
 		dueAt  time.Duration
 	}
 	b, env := newTestBudget()
-	w := &b.NewShare(1).Slowdown
+	w := &b.NewSchedule(1, true).Slowdown
 	w.HasByteSlowdowns = true
 	var releases []release
 	var proposedAt, idleAt time.Duration

@@ -13,7 +13,7 @@ import (
 
 func TestBacklogCountsOnlyWorkFromAMissingRelease(t *testing.T) {
 	b, env := newTestBudget()
-	w := &b.NewShare(1).Slowdown
+	w := &b.NewSchedule(1, true).Slowdown
 	requireStep := func(expected step) {
 		t.Helper()
 		if w.toVoters.step != expected {
@@ -46,7 +46,7 @@ func TestBacklogCountsOnlyWorkFromAMissingRelease(t *testing.T) {
 func TestSlowdownDependsOnlyOnItsOwnBacklog(t *testing.T) {
 	b, env := newTestBudget()
 	for index := range 5 {
-		w := &b.NewShare(ledger.CollectionID(1 + index)).Slowdown
+		w := &b.NewSchedule(ledger.CollectionID(1+index), true).Slowdown
 		w.AddBlock(1, time.Second, true, nil)
 		env.advanceClock(TargetLatency)
 		w.NoteAnswered(1, nil)
@@ -68,7 +68,7 @@ func TestBackloggedCollectionsShareTheExecutors(t *testing.T) {
 	b, env := newTestBudget()
 	var collections []*collection
 	for index := range collectionCount {
-		collections = append(collections, &collection{Slowdown: &b.NewShare(ledger.CollectionID(1 + index)).Slowdown, deliveredAt: []time.Time{env.now}, answeredCount: 1})
+		collections = append(collections, &collection{Slowdown: &b.NewSchedule(ledger.CollectionID(1+index), true).Slowdown, deliveredAt: []time.Time{env.now}, answeredCount: 1})
 	}
 	var highestLag time.Duration
 	for turn := range int(2 * time.Minute / executionTime) {
@@ -94,7 +94,7 @@ func TestBackloggedCollectionsShareTheExecutors(t *testing.T) {
 func TestVotersTolerateEveryVoteDelay(t *testing.T) {
 	const work = 100 * time.Millisecond
 	b, _ := newTestBudget()
-	share := b.NewShare(1)
+	share := b.NewSchedule(1, true)
 	for index, expected := range [][2]time.Duration{{0, 0}, {0, 12 * work}, {4 * work, 12 * work}} {
 		require.NoError(t, share.Slowdown.HandleRequest(partnerCluster.Orderer(index), &wire.BudgetRequest{Step: 1}))
 		if actual := [2]time.Duration{share.Slowdown.NoteProposal(work, 0), share.GetTimeoutExtension()}; actual != expected {
@@ -107,7 +107,7 @@ func TestVotersTolerateEveryVoteDelay(t *testing.T) {
 // The blocks declare almost no work. One is delivered every lagIncrement, and takes twice that.
 func TestSlowdownGrowsOnlyWhileExecutorsRelease(t *testing.T) {
 	b, env := newTestBudget()
-	w := &b.NewShare(1).Slowdown
+	w := &b.NewSchedule(1, true).Slowdown
 	var steps []step
 	for height := uint64(1); len(steps) < int(maxSlowdownStep) && height < 100; height++ {
 		stepBeforeDelivery := w.toVoters.step
@@ -126,7 +126,7 @@ func TestSlowdownGrowsOnlyWhileExecutorsRelease(t *testing.T) {
 
 func TestOutageIsNotSustainedLag(t *testing.T) {
 	b, env := newTestBudget()
-	w := &b.NewShare(1).Slowdown
+	w := &b.NewSchedule(1, true).Slowdown
 	for height := range uint64(30) {
 		w.AddBlock(height+1, time.Millisecond, true, nil)
 		env.advanceClock(time.Second)
@@ -142,7 +142,7 @@ func TestOutageIsNotSustainedLag(t *testing.T) {
 func TestMeasuredSlowdownExceeds32OnlyWithByteSlowdowns(t *testing.T) {
 	for hasByteSlowdowns, expected := range map[bool]step{false: maxSlowdownStep, true: maxByteSlowdownStep} {
 		b, _ := newTestBudget()
-		w := &b.NewShare(1).Slowdown
+		w := &b.NewSchedule(1, true).Slowdown
 		w.HasByteSlowdowns = hasByteSlowdowns
 		w.AddBlock(1, time.Millisecond, true, nil)
 		if w.AddBlock(2, minBacklogWork, true, nil); w.toVoters.step != expected {
@@ -158,7 +158,7 @@ func TestVoterObeysSlowdownAbove32OnlyWithByteSlowdowns(t *testing.T) {
 	const work = 4 * time.Millisecond
 	for hasByteSlowdowns, expectedDelay := range map[bool]time.Duration{false: 32 * work, true: 512 * work} {
 		b, _ := newTestBudget()
-		w := &b.NewShare(1).Slowdown
+		w := &b.NewSchedule(1, true).Slowdown
 		w.HasByteSlowdowns = hasByteSlowdowns
 		for requested := maxSlowdownStep; requested <= maxByteSlowdownStep+1; requested++ {
 			isValid := requested == maxSlowdownStep || hasByteSlowdowns && requested <= maxByteSlowdownStep
@@ -177,7 +177,7 @@ func TestVoterObeysSlowdownAbove32OnlyWithByteSlowdowns(t *testing.T) {
 func TestOnlyStepThatNoFormatAllowsShowsMisbehavior(t *testing.T) {
 	b, _ := newTestBudget()
 	for requested := maxSlowdownStep + 1; requested <= maxByteSlowdownStep+1; requested++ {
-		err := b.NewShare(1).Slowdown.HandleRequest(partnerCluster.Orderer(0), &wire.BudgetRequest{Step: uint32(requested)})
+		err := b.NewSchedule(1, true).Slowdown.HandleRequest(partnerCluster.Orderer(0), &wire.BudgetRequest{Step: uint32(requested)})
 		if errors.Is(err, ErrStepOfLaterFormat) != (requested <= maxByteSlowdownStep) {
 			t.Errorf("a request of step %d has the error %v", requested, err)
 		}

@@ -3,6 +3,7 @@ package flowcontrol
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/timing"
@@ -15,6 +16,8 @@ const (
 	unusedHalfLife = 10 * time.Second
 	// A window covers spareGain times TargetLatency at the lower of the usual and the recent rate.
 	spareGain = 2.5
+	// A full window grows by at least openingGain in each punctual round trip.
+	openingGain = 3
 	// probeGain multiplies a window that may be too small for a constant latency below maxProbedLatency.
 	maxProbedLatency = 3 * TargetLatency
 	probeGain        = 1.5
@@ -35,10 +38,10 @@ type window struct {
 	// spareSize replaces a smaller size, as far as the recent answers allow. It is zero after a decrease.
 	spareSize float64
 	// recentWork and usualWork are decayed sums of the answered work. At a constant rate, they are that of TargetLatency and of usualPeriod.
-	recentWork, usualWork  decayingValue
-	updatedAt, releasedAt  time.Time
-	changedAt, decreasedAt time.Time
-	late                   latePeriods
+	recentWork, usualWork         decayingValue
+	updatedAt, releasedAt, fullAt time.Time
+	changedAt, decreasedAt        time.Time
+	late                          latePeriods
 }
 
 // latePeriods divides consecutive releases that took over TargetLatency into periods of TargetLatency.
@@ -62,7 +65,10 @@ func (w *window) getSize(now time.Time) float64 {
 		w.size = max(w.size*math.Exp2(-elapsed.Abs().Seconds()/unusedHalfLife.Seconds()), w.minSize)
 	}
 	w.updatedAt = now
-	// Executors that lose most of their speed would take many seconds for all of spareSize.
+	// Executors that lose most of their speed would take many seconds for all of spareSize. The wait for a release shows no speed.
+	if len(w.owed) > 0 {
+		now = slices.MaxFunc([]time.Time{w.owed[0].deliveredAt, w.releasedAt}, time.Time.Compare)
+	}
 	return max(w.size, min(w.spareSize, spareGain*w.recentWork.getValue(now)))
 }
 
@@ -78,9 +84,16 @@ func (w *window) noteDelivered(height uint64, work float64, hasRelease bool, now
 // noteAnswered takes the height of a verified release, and returns the last owed block that it answers.
 func (w *window) noteAnswered(height uint64, now time.Time) (last owedBlock, found bool) {
 	previousWork, isFull := w.answeredWork, w.getWork() >= w.getSize(now)*7/8
+	if isFull {
+		w.fullAt = now
+	}
 	if last, found = w.removeThrough(height); found {
 		w.recentWork.addValue(w.answeredWork-previousWork, now)
-		w.size = max(w.size, last.measureRate(now)*TargetLatency.Seconds())
+		covered := TargetLatency
+		if latency := now.Sub(last.deliveredAt); latency <= timing.MaxUsualReleaseDelay && !w.fullAt.Before(last.deliveredAt) {
+			covered = max(covered, openingGain*latency)
+		}
+		w.size = max(w.size, last.measureRate(now)*covered.Seconds())
 		w.usualWork.addValue(w.answeredWork-previousWork, now)
 		w.noteLatency(last.deliveredAt, isFull, now)
 		w.releasedAt = now

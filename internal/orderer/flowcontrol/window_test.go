@@ -16,11 +16,11 @@ func TestFaultsCostTimeAndNoLoad(t *testing.T) {
 		maxP99     time.Duration
 	}{
 		{"usual largest delay", func(c *modelCluster, _ time.Duration) { c.releaseDelay = timing.MaxUsualReleaseDelay }, 600 * millisecond},
-		{"delay of 1.5 s", func(c *modelCluster, _ time.Duration) { c.releaseDelay = 1500 * millisecond }, 2700 * millisecond},
+		{"delay of 1.5 s", func(c *modelCluster, _ time.Duration) { c.releaseDelay = 1500 * millisecond }, 2200 * millisecond},
 		{"delay rises to 1.2 s after a failover", func(c *modelCluster, elapsed time.Duration) {
 			c.releaseDelay, c.originCount = min(100*millisecond+elapsed/2, 1200*millisecond), 1
 		}, 1300 * millisecond},
-		{"delay of 2.2 s", func(c *modelCluster, _ time.Duration) { c.releaseDelay = 2200 * millisecond }, 5 * time.Second},
+		{"delay of 2.2 s", func(c *modelCluster, _ time.Duration) { c.releaseDelay = 2200 * millisecond }, 3500 * millisecond},
 		{"ordering takes 1 s at one origin", func(c *modelCluster, _ time.Duration) {
 			c.orderingDelay, c.releaseDelay, c.originCount = time.Second, 400*millisecond, 1
 		}, 2500 * millisecond},
@@ -59,7 +59,7 @@ func TestFaultsCostTimeAndNoLoad(t *testing.T) {
 
 func TestWindowOpensFromIdle(t *testing.T) {
 	for releaseDelay, maxP99 := range map[time.Duration]time.Duration{
-		20 * time.Millisecond: 200 * time.Millisecond, 150 * time.Millisecond: time.Second, timing.MaxUsualReleaseDelay: 4 * time.Second,
+		20 * time.Millisecond: 200 * time.Millisecond, 150 * time.Millisecond: time.Second, timing.MaxUsualReleaseDelay: 2 * time.Second,
 	} {
 		c := newModelCluster()
 		c.releaseDelay = releaseDelay

@@ -36,8 +36,8 @@ type Waiters interface {
 	GetFirstAwaitedHeight() uint64
 	// FindUnansweredBlock returns the first delivered block that awaits a release.
 	FindUnansweredBlock() (height uint64, found bool)
-	// NoteBundle takes a verified bundle of byteCount bytes, whose first copy arrived at receivedAt.
-	NoteBundle(height uint64, byteCount int, receivedAt time.Time)
+	// NoteBundle takes a verified bundle, whose first copy arrived at receivedAt.
+	NoteBundle(height uint64, receivedAt time.Time)
 }
 
 // Checkpoints takes the checkpoints among the releases.
@@ -211,5 +211,5 @@ func (r *Receiver) handleVerified(verified *release) {
 	if verified.bundle != nil {
 		r.sendReceipts(verified)
 	}
-	r.waiters.NoteBundle(verified.statement.Height, verified.byteCount, verified.receivedAt)
+	r.waiters.NoteBundle(verified.statement.Height, verified.receivedAt)
 }

@@ -5,7 +5,7 @@ None in this table breaks a promise. They are speed work, and the speed targets 
 
 | Problem | Promise that was checked | Verdict | Test |
 |---|---|---|---|
-| Throughput falls beyond saturation | [Every transaction gets a receipt](../../../docs/internals/guarantees.md#progress). The required peak is 40,000 transactions a second | The receipts come. No throughput is promised for a load above a deployment's maximum | `TestKnownBugSaturatedExecutorsDoNotLengthenTheInterval` |
+| Throughput falls beyond saturation | [Every transaction gets a receipt](../../../docs/internals/guarantees.md#progress). The required peak is 40,000 transactions a second | The receipts come. No throughput is promised for a load above a deployment's maximum | `TestSaturatedExecutorsLengthenTheInterval`, since [the interval follows the delay](../../slow-survivors.md) |
 | Many short calls delay a collection by 1 s | [Others keep their share](../../../docs/internals/guarantees.md#availability) when a client floods | That promise excepts many contract calls. The others' transactions complete | `TestKnownBugManyShortCallsCauseNoPause` |
 | Three caches and buffers grow | The only promised amounts of memory are those of [a call](../../../docs/contracts.md#limits), [an import](../../../docs/import.md) and [a gateway](../../../docs/internals/gateway.md#a-full-gateway) | None of them applies to these, and each has a bound | `TestKnownBugCacheKeepsPartsOfClosedTables`, `TestKnownBugBlockCacheGrowsWithBlockSize`, `TestKnownBugCompactionBufferGrowsWithLogHeight` |
 | An executor's resident memory grew by 12% | The same. The 10% are a benchmark's limit | Nothing grew but [the runtime's free pages](../unbounded-work/memory-benchmark-fails.md#the-executors-resident-memory), which the benchmark counted | `BenchmarkMemory` now omits them |

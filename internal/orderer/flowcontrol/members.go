@@ -14,31 +14,8 @@ const (
 	maxDelayExtension = 2 * time.Second
 )
 
-// Share is one collection's part of the budgets of its members' clusters.
-type Share struct {
-	Slowdown Slowdown
-
-	budget *Budget
-	// members is empty for a collection that no interval applies to.
-	members []*company
-	// activeAt is the time of the last batch or block, or zero once the collection is inactive.
-	activeAt    time.Time
-	deliveredAt time.Time
-}
-
-// NewShare adds a collection to the budget. No interval applies to it before SetMembers.
-func (b *Budget) NewShare(collection ledger.CollectionID) *Share {
-	share := &Share{budget: b, Slowdown: Slowdown{
-		budget: b, collection: collection, window: newWindow(float64(minLateBacklogWork) / windowsPerBacklog),
-		requests:        requestTable{parameters: b.parameters},
-		peakWorkSeconds: decayingValue{halfLife: 2 * MaxInterval}, peakByteWorkSeconds: decayingValue{halfLife: 2 * MaxInterval},
-	}}
-	b.shares = append(b.shares, share)
-	return share
-}
-
-// SetMembers takes the current members of a shared collection.
-func (s *Share) SetMembers(members []ledger.CompanyID) {
+// SetMembers takes the current members of the collection. No requested interval applies to it before that.
+func (s *Schedule) SetMembers(members []ledger.CompanyID) {
 	s.members = s.members[:0]
 	for _, id := range members {
 		s.members = append(s.members, s.budget.getOrAddCompany(id))
@@ -46,13 +23,12 @@ func (s *Share) SetMembers(members []ledger.CompanyID) {
 }
 
 // NoteActivity runs for each batch, proposal and delivery. The other members must learn of an overload before it makes them time out.
-func (s *Share) NoteActivity() {
+func (s *Schedule) NoteActivity() {
 	b := s.budget
-	if len(s.members) == 0 {
-		return
+	b.startProbe()
+	if s.activeAt = b.env.Now(); s.isShared {
+		b.sharedActiveAt = s.activeAt
 	}
-	b.probe.startSample()
-	s.activeAt = b.env.Now()
 	requested := b.getRequestedStep(s.activeAt)
 	for _, member := range s.members {
 		member.collection, member.activeAt = s.Slowdown.collection, s.activeAt
@@ -60,9 +36,9 @@ func (s *Share) NoteActivity() {
 	}
 }
 
-// GetObeyedInterval returns the interval that applies to this leader's proposals. That is zero for an
+// getObeyedInterval returns the interval that applies to this leader's proposals. That is zero for an
 // inactive collection, whose other members may not have been sent the request.
-func (s *Share) GetObeyedInterval() time.Duration {
+func (s *Schedule) getObeyedInterval() time.Duration {
 	interval := s.findInterval((*requestTable).getObeyedStep)
 	if timing.GetRemaining(activityTimeout+interval, s.deliveredAt, s.budget.env.Now()) == 0 {
 		return 0
@@ -71,32 +47,34 @@ func (s *Share) GetObeyedInterval() time.Duration {
 }
 
 // GetToleratedInterval returns the interval that an honest leader may be obeying. The leader cannot raise it.
-func (s *Share) GetToleratedInterval() time.Duration {
+func (s *Schedule) GetToleratedInterval() time.Duration {
 	return s.findInterval((*requestTable).getToleratedStep)
 }
 
-func (s *Share) findInterval(getStep func(*requestTable, time.Time) step) time.Duration {
+func (s *Schedule) findInterval(getStep func(*requestTable, time.Time) step) time.Duration {
 	var highest step
 	now := s.budget.env.Now()
 	for _, member := range s.members {
 		highest = max(highest, getStep(&member.received, now))
 	}
-	return highest.getInterval()
+	if s.isShared {
+		return highest.getInterval()
+	}
+	return getBusyInterval(highest.getInterval())
 }
 
-// NoteDelivery runs for each delivered block.
-func (s *Share) NoteDelivery() { s.deliveredAt = s.budget.env.Now() }
-
 // GetPeakLateness returns the longest recent wait of this orderer's events for a core.
-func (s *Share) GetPeakLateness() time.Duration { return s.budget.probe.getPeakLateness() }
+func (s *Schedule) GetPeakLateness() time.Duration {
+	return s.budget.peakLateness.getDuration(s.budget.env.Now())
+}
 
 // GetTimeoutExtension returns the delay of a commit that the members' requests and this orderer's own load explain.
 // It does not depend on missing blocks or votes, which a faulty leader could withhold.
-func (s *Share) GetTimeoutExtension() time.Duration {
+func (s *Schedule) GetTimeoutExtension() time.Duration {
 	intervals := s.GetToleratedInterval()
 	// The first block of an idle collection may be queued at the overloaded member behind those of all others.
 	if timing.GetRemaining(toleranceMargin, s.deliveredAt, s.budget.env.Now()) == 0 {
 		intervals *= 2
 	}
-	return intervals + s.Slowdown.getTimeoutExtension() + min(eventsPerCommit*s.budget.probe.getPeakLateness(), maxDelayExtension)
+	return intervals + s.Slowdown.getTimeoutExtension() + min(eventsPerCommit*s.GetPeakLateness(), maxDelayExtension)
 }
