@@ -50,7 +50,7 @@ func TestWindowFollowsTheExecutors(t *testing.T) {
 	t.Run("the preferred orderer states too little", func(t *testing.T) {
 		checkWindowFollowsExecutors(t, [4]uint64{1, share, share, share}, 102, false)
 	})
-	t.Run("orderers of v0.4.0", func(t *testing.T) { checkWindowFollowsExecutors(t, [4]uint64{}, 120, true) })
+	t.Run("orderers of v0.4.0", func(t *testing.T) { checkWindowFollowsExecutors(t, [4]uint64{}, 111, true) })
 }
 
 func checkWindowFollowsExecutors(t *testing.T, shares [4]uint64, maxPercent time.Duration, allowsRejections bool) {
