@@ -13,10 +13,10 @@ Cells are the median read in s, from one deterministic run. The limit is 8.5.
 | Blocks | 7.94 | 8.19 |
 | Blocks and probes | 7.94 | **8.65** |
 
-The old fault is back with the old limits, as `TestKnownBugDelayedProbesLengthenReadsOfLaggingExecutor`. The program is not fixed. The latency rose when the credit window was added; the cause is unconfirmed.
+The old fault is back with the old limits, as `TestDelayedProbesHardlyLengthenReadsOfLaggingExecutor`. It passes since [the interval follows the delay](slow-survivors.md), with a median of 8.4 s. A stream pauses while its probe is unanswered, so the median depends on the phase of the probes.
 
 **`TestWindowResumesAfterOverload`** became `TestWindowFollowsTheExecutors`. Its case for orderers of v0.4.0 had half the transactions, a backlog age of 500 ms instead of 300, and a limit of 120% of the least time instead of 111%.
-Under the old workload, the old SDK takes 107 to 108% (3 runs), and the new one 112 to 115% (7 runs). That workload is restored. **The limit is still 120%:** a new SDK is about 5% slower against overloaded old orderers.
+Under the old workload, the old SDK takes 107 to 108% (3 runs), and the new one 112 to 115% (7 runs). That workload is restored. The limit of 111% is back too: an estimated share now grows by an eighth per round trip after its first rejection, which takes 107 to 108% (6 runs).
 With stated shares, the old workload takes 102%, but causes 10 to 13 rejections. The test's "no rejection" therefore holds at 500 ms and not at 300.
 
 ## Restored

@@ -32,9 +32,9 @@ func (w *CreditWindow) getGuaranteedCredits() float64 { return w.size / (2 * w.o
 
 // hasRoom reports whether this origin may admit a submission of any size without exceeding fraction of the window.
 //
-// The origins cannot see each other's unordered work, so each assumes that it has the same part of that as of the
-// ordered work. Slow ordering is no load on the executors: while a submission waits for it, the cluster may go on admitting at twice the window's rate.
-// That rate falls to zero over the last quarter of the window, or the origins together would overshoot it.
+// The origins cannot see each other's unordered work, so each assumes that it has the same part of that as of the ordered work.
+// Slow ordering is no load on the executors: while a submission waits for it, the cluster may go on
+// admitting at twice the window's rate. That rate falls to zero over the last quarter of the window, or the origins would overshoot it.
 func (w *CreditWindow) hasRoom(fraction float64, isCongested bool, now time.Time) bool {
 	size, admitted, unordered := w.getSize(now), float64(w.admittedCredits), float64(w.unorderedCredits)
 	switch {
@@ -49,6 +49,9 @@ func (w *CreditWindow) hasRoom(fraction float64, isCongested bool, now time.Time
 	if len(w.unordered) > 0 {
 		orderingTime := min(now.Sub(w.unordered[0].queuedAt).Abs(), TargetLatency)
 		allowance := min(2*size, 8*(size-w.getWork()))
+		if w.late != (latePeriods{}) {
+			allowance = 0 // A slowdown may be delaying the votes.
+		}
 		busyOriginCount := min(max(w.getWork()+1, admitted-unordered)/(admitted-unordered+1/w.originCount), w.originCount)
 		excess = max(busyOriginCount*unordered-allowance*orderingTime.Seconds()/TargetLatency.Seconds(), 0)
 	}

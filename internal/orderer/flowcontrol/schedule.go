@@ -101,7 +101,7 @@ func (s *Schedule) GetBatchInterval() time.Duration {
 		return min(max(interval.Truncate(period), period), roundUpToPeriod(max(interval*3/2, saturatedInterval)))
 	}
 	// Orderers with similar estimates agree on a power of two.
-	interval, limit := saturatedInterval, max(s.getUtilization().getInterval(), s.GetToleratedInterval())*4/3
+	interval, limit := 2*saturatedInterval, max(s.getUtilization().getInterval(), getBusyInterval(s.GetToleratedInterval()))*4/3
 	for interval > limit {
 		interval /= 2
 	}

@@ -213,10 +213,10 @@ func TestReadWaitsForLagOfExecutorsAndDelaysNoWrite(t *testing.T) {
 	require.NoError(t, checkReadsOfLaggingExecutor(t, false))
 }
 
-// A filter sends no block while its probe is unanswered. Version 0.4.0 met the limits under this fault. See journal/test-changes-format-5.md.
-func TestKnownBugDelayedProbesLengthenReadsOfLaggingExecutor(t *testing.T) {
+// A filter sends no block while its probe is unanswered, which adds up to 2 s to the lag of single blocks.
+func TestDelayedProbesHardlyLengthenReadsOfLaggingExecutor(t *testing.T) {
 	t.Parallel()
-	require.ExpectFailure(t, checkReadsOfLaggingExecutor(t, true), "the reads took")
+	require.NoError(t, checkReadsOfLaggingExecutor(t, true))
 }
 
 // checkReadsOfLaggingExecutor gives the executor of one shard the dependency's blocks 7 s after its orderers, and those of the reading collection at once.
