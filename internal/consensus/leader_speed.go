@@ -21,6 +21,8 @@ const (
 	maxOutlierInterval = 125 * time.Millisecond
 	// leadingMargin is added to twice the excess that the work of leading has caused.
 	leadingMargin = 5 * time.Millisecond
+	// Within jitterOnsetTime of a term's start, most samples of its leader's jitter precede the work of leading.
+	jitterOnsetTime = 2 * time.Second
 	// A complaint about speed is repeated with a backoff between these periods.
 	minSpeedComplaintPeriod = 250 * time.Millisecond
 	maxSpeedComplaintPeriod = complaintLifetime / 2
@@ -99,7 +101,8 @@ func (r *Replica) isLeaderOutlier() bool {
 	}
 	now, excess := r.env.Now(), r.Speeds.GetExcess(leader)
 	followsOutlier := s.outlierTerm < r.rules.Term && timing.GetRemaining(stablePeriod, s.outlierAt, now) > 0
-	if followsOutlier && s.toleratedExcess == 0 {
+	wasSlowBeforeTerm := r.Speeds.HasHighJitter(leader) && timing.GetRemaining(jitterOnsetTime, s.termStartedAt, now) > 0
+	if followsOutlier && s.toleratedExcess == 0 && !wasSlowBeforeTerm {
 		s.toleratedExcess = 2*excess + leadingMargin
 	}
 	// The tolerance expires, since the cause may have been the machine after all.

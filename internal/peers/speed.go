@@ -44,8 +44,9 @@ type peerSpeed struct {
 	id         ledger.NodeID
 	roundTrips *timing.MedianWindow
 	// stalls has a bit for each of the last 64 rounds, which is set if the peer alone was late.
-	stalls uint64
-	jitter jitterMeter
+	stalls        uint64
+	jitter        jitterMeter
+	hasHighJitter bool
 	// remainingRoundCount is positive while the peer is slow.
 	remainingRoundCount int
 }
@@ -89,11 +90,11 @@ func (t *SpeedTable) AddRound(getRoundTrip func(peer ledger.NodeID) time.Duratio
 		}
 	}
 	for _, peer := range t.peers {
-		hasHighJitter := peer.jitter.computeMean() > slowFactor*max(lowestJitter, t.ownJitter.computeMean())+jitterMargin
+		peer.hasHighJitter = peer.jitter.computeMean() > slowFactor*max(lowestJitter, t.ownJitter.computeMean())+jitterMargin
 		excess, isSlow := peer.roundTrips.GetMedian()-t.reference, peer.remainingRoundCount > 0
 		switch {
 		case !peer.roundTrips.IsFull():
-		case excess > maxExcess, isSlow && excess > maxExcess/2, peer.countStalls() >= stallLimit, hasHighJitter:
+		case excess > maxExcess, isSlow && excess > maxExcess/2, peer.countStalls() >= stallLimit, peer.hasHighJitter:
 			peer.remainingRoundCount = recoveryRoundCount
 		case isSlow:
 			peer.remainingRoundCount--
@@ -122,6 +123,11 @@ func findReference[V time.Duration | int](peers []*peerSpeed, faultBound int, ge
 // IsSlow reports whether id is a peer that has recently been much slower than the others.
 func (t *SpeedTable) IsSlow(id ledger.NodeID) bool {
 	return slices.ContainsFunc(t.peers, func(peer *peerSpeed) bool { return peer.id == id && peer.remainingRoundCount > 0 })
+}
+
+// HasHighJitter reports whether id is a peer that is slow by its jitter, which covers the last 64 rounds.
+func (t *SpeedTable) HasHighJitter(id ledger.NodeID) bool {
+	return slices.ContainsFunc(t.peers, func(peer *peerSpeed) bool { return peer.id == id && peer.hasHighJitter })
 }
 
 // GetRoundTrip returns the time in which all but faultBound peers answer.
