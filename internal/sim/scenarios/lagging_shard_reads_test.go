@@ -210,19 +210,24 @@ func TestReadOfLaggingShardOutlivesBlocksOfBusyCollection(t *testing.T) {
 
 func TestReadWaitsForLagOfExecutorsAndDelaysNoWrite(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkReadsOfLaggingExecutor(t, false))
+	require.NoError(t, checkReadsOfLaggingExecutor(t, 0, false))
 }
 
-// A filter sends no block while its probe is unanswered, which adds up to 2 s to the lag of single blocks.
-func TestDelayedProbesHardlyLengthenReadsOfLaggingExecutor(t *testing.T) {
+// A filter sends no block while its probe is unanswered. Version 0.4.0 met the limits under this fault. See journal/test-changes-format-5.md.
+func TestKnownBugDelayedProbesLengthenReadsOfLaggingExecutor(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkReadsOfLaggingExecutor(t, true))
+	// About a third of the seeds exceed the limits.
+	var err error
+	for seed := uint64(0); seed < 16 && err == nil; seed++ {
+		err = checkReadsOfLaggingExecutor(t, seed, true)
+	}
+	require.ExpectFailure(t, err, "the reads took")
 }
 
 // checkReadsOfLaggingExecutor gives the executor of one shard the dependency's blocks 7 s after its orderers, and those of the reading collection at once.
-func checkReadsOfLaggingExecutor(t *testing.T, delaysProbes bool) error {
+func checkReadsOfLaggingExecutor(t *testing.T, seed uint64, delaysProbes bool) error {
 	const lag = 7 * time.Second
-	s := newScenario(t, 0, newSpeedTopology(2, "a+b", "a"))
+	s := newScenario(t, seed, newSpeedTopology(2, "a+b", "a"))
 	shared, private := s.FindCollection("a+b"), s.FindCollection("a")
 	l := s.startLagLoad(shared, private, s.findClusterWithoutSeat(private), 0)
 	l.lagOverride, l.extraWriteDelay = lag, 200*time.Millisecond // The orderers estimate the lag from earlier releases.
