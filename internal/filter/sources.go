@@ -5,6 +5,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/stream"
 )
 
 const (
@@ -56,7 +57,8 @@ func newSourceSelector(f *Filter, collection ledger.CollectionID, getNextHeight 
 		getNextHeight: getNextHeight, requestRepeat: requestRepeat,
 		usesOneSource: f.id.Row() == 0, maxAddedCount: f.directory.OrdererFaults + 1,
 	}
-	firstSource := (int(uint64(collection)%uint64(len(f.outer))) + f.id.Index()) % len(f.outer)
+	primaryRank := uint64(collection) % uint64(stream.CountPrimarySenders(f.directory.Parameters))
+	firstSource := stream.ListPreferredSenders(f.directory.Parameters, f.id.Index())[primaryRank]
 	for index, id := range f.outer {
 		added := &candidate{id: id, isSource: !s.usesOneSource || index == firstSource}
 		added.missTimer = f.env.NewTimer(func() { s.handleMissTimeout(added) })
@@ -137,8 +139,11 @@ func (s *sourceSelector) handleMissTimeout(c *candidate) {
 // noteProbe allows further sources. A neighbor probes when it sees no progress, as when the added ones have restarted.
 func (s *sourceSelector) noteProbe() { s.addedCount = 0 }
 
-// noteAcceptedBlock reports whether the block ends a trial, and so removes sources.
-func (s *sourceSelector) noteAcceptedBlock() (endsTrial bool) {
+// noteAcceptedBlock reports whether the block ends a trial, and so removes sources. A source may defer a block that isDeferrable.
+func (s *sourceSelector) noteAcceptedBlock(isDeferrable bool) (endsTrial bool) {
+	if isDeferrable {
+		s.scoredHeight = s.getNextHeight() - 1
+	}
 	s.stopMissTimers()
 	s.debtBlocks = max(s.debtBlocks-1, 0)
 	endsTrial = s.remainingTrialBlocks == 1

@@ -3,6 +3,7 @@ package orderer
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/orderer/checkpoint"
@@ -24,14 +25,17 @@ func newFirewall(log *collectionLog) *firewall {
 	f := &firewall{log: log, window: checkpoint.NewWindow(log.directory.Parameters, logAdapter{log})}
 	f.stored = newReadAhead(log.history, log.self.Cluster().Shard, f.extendWindow)
 	filters := log.directory.ListInnerNeighbors(log.self)
-	env := stream.AnnounceReleaseKey(log.env, log.getReleaseKey)
+	env := stream.AnnounceReleaseKey(log.deferrer, log.getReleaseKey)
 	f.senders = stream.NewBlockSenders(env, log.directory.Parameters, log.collection.ID, filters, log.streamQuotas, f.loadBlock)
+	f.senders.Deferrer = log.deferrer
 	return f
 }
 
 // handleBatch streams a batch that is not committed yet into the firewall, if this cluster will execute it.
+// A small batch of another company travels with its delivery.
 func (f *firewall) handleBatch(batch *ledger.Batch) {
-	if batch.Section == f.log.self.Cluster().Shard || batch.Section == f.log.directory.ShardCount {
+	isExecuted := batch.Section == f.log.self.Cluster().Shard || batch.Section == f.log.directory.ShardCount
+	if isExecuted && (f.log.isOwnBatch(batch) || len(batch.Encoded) > stream.MaxDeferredBytes) {
 		f.senders.StreamBatch(stream.NewBatch(batch))
 	}
 }
@@ -44,7 +48,30 @@ func (f *firewall) loadBlock(height uint64) *stream.Block {
 	if block = f.log.history.renewBlock(block); block == nil {
 		return nil
 	}
-	return stream.NewBlock(f.log.history.selectDelivery(block, f.log.self.Cluster().Shard))
+	delivery := f.log.history.selectDelivery(block, f.log.self.Cluster().Shard)
+	loaded := stream.NewBlock(delivery)
+	// Flow control reads the times of checkpoints, and a large block would delay the one whose write it shares.
+	if !f.log.directory.IsCheckpoint(block.Header) && loaded.CountBatchBytes() <= stream.MaxDeferredBytes {
+		loaded.Urgency = f.findUrgency(delivery)
+	}
+	return loaded
+}
+
+// isOwnBatch reports whether an orderer of this company is the origin of batch.
+func (l *collectionLog) isOwnBatch(batch *ledger.Batch) bool {
+	return batch.Origin.Cluster().Company == l.self.Cluster().Company
+}
+
+func (f *firewall) findUrgency(delivery *ledger.Delivery) stream.Urgency {
+	if slices.ContainsFunc(delivery.ShardBatches, f.log.isOwnBatch) || slices.ContainsFunc(delivery.CrossBatches, f.log.isOwnBatch) {
+		return stream.Awaited
+	}
+	for shard, section := range delivery.Header.Sections[:f.log.directory.ShardCount] {
+		if shard != f.log.self.Cluster().Shard && section.TransactionCount > 0 {
+			return stream.AwaitedElsewhere
+		}
+	}
+	return stream.Unawaited
 }
 
 func (f *firewall) setCheckpoint(stable ledger.Checkpoint) {

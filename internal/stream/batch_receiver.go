@@ -123,7 +123,7 @@ func (r *BatchReceiver) AssembleBlock(delivery *wire.Delivery) (*Block, error) {
 		}
 	}
 	shardCount := len(delivery.ShardBatches)
-	return &Block{delivery.Header, delivery.Attestations, batches[:shardCount], batches[shardCount:]}, nil
+	return &Block{Header: delivery.Header, Attestations: delivery.Attestations, ShardBatches: batches[:shardCount], CrossBatches: batches[shardCount:]}, nil
 }
 
 // MarkCommitted drops every neighbor's copies of a verified block's batches, and refuses later ones.

@@ -23,6 +23,8 @@ type Block struct {
 	Header                     []byte
 	Attestations               []*wire.Signature
 	ShardBatches, CrossBatches []*Batch
+	// Urgency matters only to a Deferrer.
+	Urgency Urgency
 }
 
 // NewBlock returns the part of delivery that a stream carries.

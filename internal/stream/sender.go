@@ -29,8 +29,8 @@ type Sender struct {
 	collection ledger.CollectionID
 	receiver   ledger.NodeID
 	load       func(number uint64) *wire.Message
-	// measureEntry returns what the message that load has just returned adds to the window.
-	measureEntry func(*wire.Message) int
+	// sendEntry sends the message that load has just returned, and returns what that adds to the window.
+	sendEntry func(*wire.Message) int
 
 	// The owner holds the entries first..end-1.
 	first, end uint64
@@ -62,8 +62,12 @@ type Sender struct {
 // begin, and again whenever the link to receiver comes up.
 func NewSender(env node.Env, collection ledger.CollectionID, receiver ledger.NodeID, load func(number uint64) *wire.Message) *Sender {
 	s := &Sender{
-		env: env, collection: collection, receiver: receiver, load: load, measureEntry: (*wire.Message).SizeVT,
+		env: env, collection: collection, receiver: receiver, load: load,
 		first: 1, end: 1, cursor: 1, probeBackoff: timing.Backoff{Initial: minProbeTimeout, Max: maxProbeTimeout},
+	}
+	s.sendEntry = func(message *wire.Message) int {
+		env.Send(message, receiver)
+		return message.SizeVT()
 	}
 	s.probeTimer = env.NewTimer(s.handleTimeout)
 	return s
@@ -149,8 +153,7 @@ func (s *Sender) sendEntries() {
 		if message == nil {
 			break
 		}
-		s.env.Send(message, s.receiver)
-		size := s.measureEntry(message)
+		size := s.sendEntry(message)
 		s.inFlight = append(s.inFlight, size)
 		s.inFlightBytes += size
 		s.cursor++
