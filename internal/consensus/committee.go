@@ -95,7 +95,8 @@ func (c *Committee) countSeats() int { return len(c.Members) }
 // maxAllToAllVoterCount is the size up to which two fewer hops per vote are worth more than the messages that relays save.
 const maxAllToAllVoterCount = 8
 
-func (c *Committee) isLarge() bool { return len(c.Voters) > maxAllToAllVoterCount }
+// IsLarge reports whether the votes always travel through relays.
+func (c *Committee) IsLarge() bool { return len(c.Voters) > maxAllToAllVoterCount }
 
 func (c *Committee) getClusterSize() int { return 3*c.faults + 1 }
 

@@ -22,12 +22,12 @@ const minRelayedInterval = 32 * time.Millisecond
 // usesRelays need not agree among the voters. A direct vote reaches the relays too, and a relay
 // that has counted any other vote sends the certificate to its cluster.
 func (r *Replica) usesRelays() bool {
-	return r.committee.isLarge() || r.committee.countSeats() == 2 && r.GetBlockInterval != nil && r.GetBlockInterval() >= minRelayedInterval
+	return r.committee.IsLarge() || r.committee.countSeats() == 2 && r.GetBlockInterval != nil && r.GetBlockInterval() >= minRelayedInterval
 }
 
 // listVoteCollectors returns the other voters that get a relayed vote. Only the relays of a large committee forward votes to each other.
 func (r *Replica) listVoteCollectors() (relays []ledger.NodeID) {
-	if !r.committee.isLarge() {
+	if !r.committee.IsLarge() {
 		relays = r.listOtherRelays()
 	}
 	if own := r.getRelay(r.seat); own != r.Self {

@@ -119,7 +119,7 @@ func (r *Replica) addVotes(ballot Ballot, signatures []*wire.Signature, isRelaye
 			t.signatures = append(t.signatures, signature)
 		}
 	}
-	if t.isRelayed && !t.isForwarded && r.committee.isLarge() && r.committee.hasClusterVoted(t.signers, r.seat) {
+	if t.isRelayed && !t.isForwarded && r.committee.IsLarge() && r.committee.hasClusterVoted(t.signers, r.seat) {
 		t.isForwarded = true
 		r.sendVotes(r.selectVotes(t, func(seat int) bool { return seat == r.seat }), r.listOtherRelays()...)
 	}

@@ -1,6 +1,7 @@
 package orderer
 
 import (
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/consensus"
@@ -115,6 +116,13 @@ func (a logAdapter) ResumeStreams() {
 }
 
 func (a logAdapter) DemandNextBlock() { a.log.deliverer.DemandNextBlock() }
+
+// IsAwaited is true if the origin of a batch is unknown, because only a lane holds it.
+func (a logAdapter) IsAwaited(height uint64) bool {
+	block := a.log.history.findCached(height)
+	return block == nil || slices.ContainsFunc(block.Batches, a.log.isOwnBatch) ||
+		slices.ContainsFunc(block.RemoteDigests, func(digests []byte) bool { return len(digests) > 0 })
+}
 
 func (a logAdapter) GetBlockInterval() time.Duration { return a.log.schedule.GetInterval() }
 

@@ -30,11 +30,13 @@ type attester struct {
 	deliverBlock func(*ledger.Header, []*wire.Signature)
 	// clusterPeers starts after this orderer's index. The first 2f get each attestation, so every voter hears f honest peers.
 	clusterPeers []ledger.NodeID
-	// followers get the attestations while isDirect holds. Otherwise they get them, like backupFollowers, only on request.
+	// followers get the attestations of directHeights. They get the others, like backupFollowers, only on request.
 	followers, backupFollowers []ledger.NodeID
 
 	// attestedHeight is the last committed block that is known to survive a power loss.
 	attestedHeight uint64
+	// directHeights holds the undelivered heights for which isDirect held.
+	directHeights map[uint64]bool
 	// standbyHeight is the last block that this orderer attests as a follower.
 	standbyHeight uint64
 	// received includes this orderer's own signatures.
@@ -55,7 +57,7 @@ func newAttester(m *member, deliverBlock func(*ledger.Header, []*wire.Signature)
 	a := &attester{
 		member: m, deliverBlock: deliverBlock, attestedHeight: m.log.GetCommitted().Height,
 		received: newReceivedAttestations(m), answeredAt: map[ledger.NodeID]time.Time{}, throttle: m.CatchUpThrottle.ShareRate(),
-		finalizations: map[uint64][]*wire.Signature{}, returnedEnds: map[ledger.NodeID]uint64{},
+		finalizations: map[uint64][]*wire.Signature{}, returnedEnds: map[ledger.NodeID]uint64{}, directHeights: map[uint64]bool{},
 	}
 	a.timer = m.env.NewTimer(a.requestAttestations)
 	own := m.Self.Cluster()
@@ -106,21 +108,35 @@ func (a *attester) attestThrough(height uint64) {
 		firstHeight = a.log.FindCommittee(height).Genesis.Height + 1
 	}
 	a.attestedHeight = height
+	if height > a.log.GetDelivered().Height && a.isDirect(height) {
+		a.directHeights[height] = true
+	}
 	a.signAndSend(firstHeight, maxAttestationsAhead, a.listReceivers(height)...)
 	a.deliverAttested()
 }
 
-// isDirect reports whether followers get blocks and attestations separately, which saves a hop and costs more messages.
-func (a *attester) isDirect() bool {
-	return len(a.Collection.Committee) == 1 || max(a.log.GetBlockInterval(), a.log.GetBudgetInterval()) < maxDirectInterval
+// isDirect reports whether followers get a block and its attestations separately, which saves a hop and costs more messages.
+// It depends on no other collection, since partners can observe when followers deliver.
+func (a *attester) isDirect(height uint64) bool {
+	switch {
+	case len(a.Collection.Committee) == 1:
+		return true
+	case a.Directory.OrdererFaults <= 1 && a.log.FindCommittee(height).IsLarge():
+		// The relay commits one hop before its peers, so its attestation completes theirs without a wait.
+		return false
+	default:
+		return max(a.log.GetBlockInterval(), a.log.GetBudgetInterval()) < maxDirectInterval && a.log.IsAwaited(height)
+	}
 }
 
 func (a *attester) listReceivers(height uint64) []ledger.NodeID {
-	receivers, isDirect := slices.Clone(a.clusterPeers[:2*a.Directory.OrdererFaults]), a.isDirect()
+	receivers := slices.Clone(a.clusterPeers[:2*a.Directory.OrdererFaults])
 	receivers = slices.DeleteFunc(receivers, func(peer ledger.NodeID) bool { return !a.needsAttestation(peer, height) })
 	for index, follower := range slices.Concat(a.followers, a.backupFollowers) {
 		hasRequested := timing.GetRemaining(backupPeriod, a.answeredAt[follower], a.env.Now()) > 0
-		if hasRequested || isDirect && index < len(a.followers) {
+		// An attestation also shows a follower that its primary source is late.
+		isNeeded := a.directHeights[height] || a.IsSlow(a.Self.Cluster().Orderer(follower.Index()))
+		if hasRequested || isNeeded && index < len(a.followers) {
 			receivers = append(receivers, follower)
 		}
 	}

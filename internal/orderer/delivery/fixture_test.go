@@ -24,6 +24,8 @@ type testCompany struct {
 	directory     *ledger.Directory
 	committee     *consensus.Committee
 	blockInterval time.Duration
+	isUnawaited   bool
+	slowOrderer   ledger.NodeID
 	orderers      []*testOrderer
 	// headers is indexed by height.
 	headers []*ledger.Header
@@ -63,7 +65,7 @@ func startCompany(t *testing.T) *testCompany {
 				o.fetcher = fetch.New(env, fetch.Config{Self: id, FaultBound: directory.OrdererFaults})
 				o.Deliverer = delivery.New(env, delivery.Config{
 					Self: id, Directory: directory, Collection: collection, Signer: require.Value(directory.Suite.NewSigner(seed)),
-					Fetcher: o.fetcher, CatchUpThrottle: peers.NewThrottle(env),
+					Fetcher: o.fetcher, CatchUpThrottle: peers.NewThrottle(env), IsSlow: func(peer ledger.NodeID) bool { return peer == c.slowOrderer },
 				}, o)
 				return o, nil
 			})
@@ -91,6 +93,7 @@ func (o *testOrderer) GetDelivered() *ledger.Header              { return o.comp
 func (o *testOrderer) GetHeader(height uint64) *ledger.Header    { return o.company.headers[height] }
 func (o *testOrderer) FindCommittee(uint64) *consensus.Committee { return o.company.committee }
 func (o *testOrderer) KnowsGeneration(uint32) bool               { return true }
+func (o *testOrderer) IsAwaited(uint64) bool                     { return !o.company.isUnawaited }
 func (o *testOrderer) GetBudgetInterval() time.Duration          { return 0 }
 func (o *testOrderer) GetBlockInterval() time.Duration           { return o.company.blockInterval }
 func (o *testOrderer) CommitFollowedBlock(*consensus.Block)      { o.committedHeight++ }
