@@ -49,6 +49,17 @@ type memberProgress struct {
 	requestedAt     time.Time
 	// neededAt is when a request was last sent, or omitted because of a subscription.
 	neededAt time.Time
+	// neededHeight is the highest one that a read has needed, and meanHeightGap its smoothed step.
+	neededHeight  uint64
+	meanHeightGap float64
+}
+
+func (m *memberProgress) noteNeededHeight(height uint64) {
+	const sampleCount = 16
+	if height > m.neededHeight {
+		gap := float64(min(height-m.neededHeight, lookaheadBlockCount/2))
+		m.neededHeight, m.meanHeightGap = height, m.meanHeightGap+(gap-m.meanHeightGap)/sampleCount
+	}
 }
 
 // isAnnouncing reports whether 2f+1 orderers of every cluster have sent an announcement within requestInterval.
