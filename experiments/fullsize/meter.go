@@ -23,8 +23,10 @@ const minPrintedRate = 5
 // nodeSample is what one node has done in the current phase.
 type nodeSample struct {
 	*sim.Node
-	startTotals      map[string]float64
-	messageCounts    map[reflect.Type]int
+	startTotals   map[string]float64
+	messageCounts map[reflect.Type]int
+	// writeCounts is keyed by the kind of link and the type of the last message.
+	writeCounts      map[string]int
 	latenciesByStage map[node.Stage][]time.Duration
 }
 
@@ -46,12 +48,45 @@ func newMeter(w *sim.World, nodes []*sim.Node, detailPattern *regexp.Regexp) *me
 			sample.messageCounts[reflect.TypeOf(message.Body)]++
 		}
 	})
+	w.Network.OnWrite = func(from, to *simnet.Host, encodedMessages [][]byte) {
+		var last wire.Message
+		if sample := m.samples[from.GetID()]; sample != nil && last.UnmarshalVTUnsafe(encodedMessages[len(encodedMessages)-1]) == nil {
+			sample.writeCounts[describeLink(from.GetID(), to.GetID())+"/"+formatMessageType(reflect.TypeOf(last.Body))]++
+		}
+	}
 	w.Network.OnLatency = func(host *simnet.Host, stage node.Stage, latency time.Duration) {
 		if sample := m.samples[host.GetID()]; sample != nil {
 			sample.latenciesByStage[stage] = append(sample.latenciesByStage[stage], latency)
 		}
 	}
 	return m
+}
+
+func formatMessageType(body reflect.Type) string {
+	return strings.TrimPrefix(body.Elem().Name(), "Message_")
+}
+
+func describeLink(from, to ledger.NodeID) string {
+	switch {
+	case from.Role() != to.Role() || from.Role() == ledger.RoleFilter:
+		return to.Role().String()
+	case from.Cluster() == to.Cluster():
+		return "cluster"
+	case from.Cluster().Company == to.Cluster().Company:
+		return "company"
+	default:
+		return "partner"
+	}
+}
+
+func printRates(title string, rates map[string]float64) {
+	fmt.Printf("    %s:", title)
+	for _, name := range slices.Sorted(maps.Keys(rates)) {
+		if rates[name] >= minPrintedRate {
+			fmt.Printf(" %s %.0f;", name, rates[name])
+		}
+	}
+	fmt.Println()
 }
 
 func readTotals(n *sim.Node) map[string]float64 {
@@ -69,7 +104,7 @@ func (m *meter) startPhase() {
 	m.samples, m.startedAt, m.startLeaderChangeCount = map[ledger.NodeID]*nodeSample{}, time.Now(), m.world.Counters["event/leader change"]
 	for _, n := range m.nodes {
 		if n.IsRunning() {
-			m.samples[n.ID] = &nodeSample{n, readTotals(n), map[reflect.Type]int{}, map[node.Stage][]time.Duration{}}
+			m.samples[n.ID] = &nodeSample{n, readTotals(n), map[reflect.Type]int{}, map[string]int{}, map[node.Stage][]time.Duration{}}
 		}
 	}
 }
@@ -95,7 +130,7 @@ func (m *meter) printPhase(phase *workload.Phase) {
 // printGroup prints the mean rates of samples, and the percentiles of their stages together.
 func printGroup(group string, samples []*nodeSample, durationSeconds float64) {
 	means, messageRates, latenciesByStage := map[string]float64{}, map[string]float64{}, map[node.Stage][]time.Duration{}
-	weight, maxCoreCount := 1/durationSeconds/float64(len(samples)), 0.0
+	weight, maxCoreCount, writeRates := 1/durationSeconds/float64(len(samples)), 0.0, map[string]float64{}
 	for _, sample := range samples {
 		totals := readTotals(sample.Node)
 		for name, total := range totals {
@@ -106,7 +141,10 @@ func printGroup(group string, samples []*nodeSample, durationSeconds float64) {
 			means["final balance"] += float64(channel.BalanceBits) / float64(len(samples))
 		}
 		for body, count := range sample.messageCounts {
-			messageRates[strings.TrimPrefix(body.Elem().Name(), "Message_")] += float64(count) * weight
+			messageRates[formatMessageType(body)] += float64(count) * weight
+		}
+		for name, count := range sample.writeCounts {
+			writeRates[name] += float64(count) * weight
 		}
 		for stage, latencies := range sample.latenciesByStage {
 			latenciesByStage[stage] = append(latenciesByStage[stage], latencies...)
@@ -116,13 +154,10 @@ func printGroup(group string, samples []*nodeSample, durationSeconds float64) {
 	for _, name := range slices.Sorted(maps.Keys(means)) {
 		fmt.Printf(" %s %.4g;", name, means[name])
 	}
-	fmt.Printf(" most cores %.2f\n    messages/s:", maxCoreCount)
-	for _, name := range slices.Sorted(maps.Keys(messageRates)) {
-		if messageRates[name] >= minPrintedRate {
-			fmt.Printf(" %s %.0f;", name, messageRates[name])
-		}
-	}
-	fmt.Print("\n    stages:")
+	fmt.Printf(" most cores %.2f\n", maxCoreCount)
+	printRates("messages/s", messageRates)
+	printRates("writes/s, by link and last message", writeRates)
+	fmt.Print("    stages:")
 	for _, stage := range slices.Sorted(maps.Keys(latenciesByStage)) {
 		fmt.Printf(" %s %s;", strings.TrimPrefix(string(stage), "submission/"), formatPercentiles(latenciesByStage[stage]))
 	}

@@ -38,6 +38,8 @@ type Network struct {
 	// OnSend, if set, observes every Send once per destination, even if the link
 	// is down. It must neither modify nor retain message.
 	OnSend func(from *Host, to ledger.NodeID, message *wire.Message)
+	// OnWrite observes each socket write of a host with a CPU.WriteCost.
+	OnWrite func(from, to *Host, encodedMessages [][]byte)
 	// OnDeliver, if set, observes every decoded message just before its
 	// receiver does. If it returns false, the message is dropped. It also sees
 	// each chunked response whole, before the first of its parts is sent.

@@ -41,6 +41,9 @@ func (h *Host) flushOutput() {
 	}
 	for _, d := range h.output.unflushed {
 		h.output.writeCount++
+		if h.network.OnWrite != nil {
+			h.network.OnWrite(h, d.target, d.buffered)
+		}
 		h.processor.chargedTime += h.processor.WriteCost
 		h.chargeKernel()
 		d.writeBuffered(h.processor.chargedTime)
