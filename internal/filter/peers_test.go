@@ -88,7 +88,7 @@ func (l *peerLog) isOrderer() bool { return l.peer.Role() == ledger.RoleOrderer 
 
 func (l *peerLog) createSenders(env node.Env, filters []ledger.NodeID) {
 	inner := l.parameters.ListInnerNeighbors(l.peer)
-	l.senders = stream.NewBlockSenders(env, l.parameters, l.id, inner, stream.NewSentBatchQuotas(l.parameters, len(inner)),
+	l.senders = stream.NewBlockSenders(stream.NewDeferrer(env, inner), l.parameters, l.id, stream.NewSentBatchQuotas(l.parameters, len(inner)),
 		func(height uint64) *stream.Block { return l.blocks[height-1] })
 	if l.isOrderer() {
 		return

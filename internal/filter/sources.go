@@ -58,7 +58,7 @@ func newSourceSelector(f *Filter, collection ledger.CollectionID, getNextHeight 
 		usesOneSource: f.id.Row() == 0, maxAddedCount: f.directory.OrdererFaults + 1,
 	}
 	primaryRank := uint64(collection) % uint64(stream.CountPrimarySenders(f.directory.Parameters))
-	firstSource := stream.ListPreferredSenders(f.directory.Parameters, f.id.Index())[primaryRank]
+	firstSource := stream.ListPreferredSenders(f.directory.Parameters, f.id)[primaryRank].Index()
 	for index, id := range f.outer {
 		added := &candidate{id: id, isSource: !s.usesOneSource || index == firstSource}
 		added.missTimer = f.env.NewTimer(func() { s.handleMissTimeout(added) })

@@ -21,13 +21,19 @@ type firewall struct {
 	stored *readAhead
 }
 
+// newDeferrer returns the Env of the streams of all collections to row 0.
+func (o *Orderer) newDeferrer() *stream.Deferrer {
+	deferrer := stream.NewDeferrer(stream.AnnounceReleaseKey(o.env, o.getReleaseKey), o.directory.ListInnerNeighbors(o.self))
+	deferrer.IsPrimarySender = stream.NewPrimarySenderCheck(o.directory.Parameters, o.self, func(peer ledger.NodeID) bool {
+		return !o.env.IsLinkDown(peer) && !o.prober.Table.IsSlow(peer)
+	})
+	return deferrer
+}
+
 func newFirewall(log *collectionLog) *firewall {
 	f := &firewall{log: log, window: checkpoint.NewWindow(log.directory.Parameters, logAdapter{log})}
 	f.stored = newReadAhead(log.history, log.self.Cluster().Shard, f.extendWindow)
-	filters := log.directory.ListInnerNeighbors(log.self)
-	env := stream.AnnounceReleaseKey(log.deferrer, log.getReleaseKey)
-	f.senders = stream.NewBlockSenders(env, log.directory.Parameters, log.collection.ID, filters, log.streamQuotas, f.loadBlock)
-	f.senders.Deferrer = log.deferrer
+	f.senders = stream.NewBlockSenders(log.deferrer, log.directory.Parameters, log.collection.ID, log.streamQuotas, f.loadBlock)
 	return f
 }
 
@@ -35,7 +41,7 @@ func newFirewall(log *collectionLog) *firewall {
 // A small batch of another company travels with its delivery.
 func (f *firewall) handleBatch(batch *ledger.Batch) {
 	isExecuted := batch.Section == f.log.self.Cluster().Shard || batch.Section == f.log.directory.ShardCount
-	if isExecuted && (f.log.isOwnBatch(batch) || len(batch.Encoded) > stream.MaxDeferredBytes) {
+	if isExecuted && (f.log.isOwnBatch(batch) || len(batch.Encoded) > stream.MaxUnawaitedBytes) {
 		f.senders.StreamBatch(stream.NewBatch(batch))
 	}
 }
@@ -51,7 +57,7 @@ func (f *firewall) loadBlock(height uint64) *stream.Block {
 	delivery := f.log.history.selectDelivery(block, f.log.self.Cluster().Shard)
 	loaded := stream.NewBlock(delivery)
 	// Flow control reads the times of checkpoints, and a large block would delay the one whose write it shares.
-	if !f.log.directory.IsCheckpoint(block.Header) && loaded.CountBatchBytes() <= stream.MaxDeferredBytes {
+	if !f.log.directory.IsCheckpoint(block.Header) && loaded.CountBatchBytes() <= stream.MaxUnawaitedBytes {
 		loaded.Urgency = f.findUrgency(delivery)
 	}
 	return loaded

@@ -29,7 +29,7 @@ func init() {
 			"bits.reveal(canLower, !hasSlowedDown && lowered >= d.computeSufficientDelay(now, isLastRow))", "!hasSlowedDown && lowered >= d.computeSufficientDelay(now, isLastRow)"},
 		{"Timing: a partial fetch is paid for", "internal/filter/deadline/fetch.go", "s.bucket.reveal(&f.hasBody, hasBodies[keptCount])", "hasBodies[keptCount]"},
 		{"Timing: a miss with an empty bucket doubles the delay", "internal/filter/deadline/scheduler.go", "s.delays.shared.double(now)", ""},
-		{"A small block needs no source", "internal/stream/block_senders.go", " && link.loadedBytes > s.maxRedundantBytes", ""},
+		{"A small block needs no source", "internal/stream/block_senders.go", " && link.loadedBytes > maxRedundantBytes", ""},
 		{"A lagging source of small blocks is replaced", "internal/filter/sources.go", "min(s.getNextHeight(), s.scoredHeight+1)", "s.getNextHeight()"},
 		{"Only bodies of delivered blocks are declined", "internal/filter/releases.go", "min(lowest, r.deliveredEnd)", "lowest"},
 		disable("A declined body is dropped", "internal/filter/backlog.go", "released.statement.Height < r.firstBodyHeight"),
