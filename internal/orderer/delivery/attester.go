@@ -113,6 +113,18 @@ func (a *attester) attestThrough(height uint64) {
 	}
 	a.signAndSend(firstHeight, maxAttestationsAhead, a.listReceivers(height)...)
 	a.deliverAttested()
+	a.reportSlowVoters()
+}
+
+// reportSlowVoters tells the followers of each slow voter to take their blocks from another.
+func (a *attester) reportSlowVoters() {
+	for _, voter := range a.clusterPeers {
+		for shard := range a.Directory.ShardCount {
+			if own := a.Self.Cluster(); shard != own.Shard && a.IsSlow(voter) {
+				a.log.ReportSlowPeers(ledger.ClusterID{Company: own.Company, Shard: shard}.Orderer(voter.Index()))
+			}
+		}
+	}
 }
 
 // isDirect reports whether followers get a block and its attestations separately, which saves a hop and costs more messages.
@@ -134,9 +146,7 @@ func (a *attester) listReceivers(height uint64) []ledger.NodeID {
 	receivers = slices.DeleteFunc(receivers, func(peer ledger.NodeID) bool { return !a.needsAttestation(peer, height) })
 	for index, follower := range slices.Concat(a.followers, a.backupFollowers) {
 		hasRequested := timing.GetRemaining(backupPeriod, a.answeredAt[follower], a.env.Now()) > 0
-		// An attestation also shows a follower that its primary source is late.
-		isNeeded := a.directHeights[height] || a.IsSlow(a.Self.Cluster().Orderer(follower.Index()))
-		if hasRequested || isNeeded && index < len(a.followers) {
+		if hasRequested || a.directHeights[height] && index < len(a.followers) {
 			receivers = append(receivers, follower)
 		}
 	}

@@ -39,6 +39,8 @@ type testOrderer struct {
 	company         *testCompany
 	isVoter         bool
 	committedHeight uint64
+	id              ledger.NodeID
+	reportCount     int
 	// attestations has an element for each delivered block.
 	attestations [][]*wire.Signature
 }
@@ -59,7 +61,7 @@ func startCompany(t *testing.T) *testCompany {
 	for shard, cluster := range member.Clusters {
 		for index, seed := range cluster.OrdererSeeds {
 			id := ledger.ClusterID{Company: 1, Shard: shard}.Orderer(index)
-			o := &testOrderer{t: t, company: c, isVoter: c.committee.GetCluster(1) == id.Cluster()}
+			o := &testOrderer{t: t, company: c, id: id, isVoter: c.committee.GetCluster(1) == id.Cluster()}
 			c.orderers = append(c.orderers, o)
 			c.AddHost(id, func(env node.Env) (node.Machine, error) {
 				o.fetcher = fetch.New(env, fetch.Config{Self: id, FaultBound: directory.OrdererFaults})
@@ -94,10 +96,22 @@ func (o *testOrderer) GetHeader(height uint64) *ledger.Header    { return o.comp
 func (o *testOrderer) FindCommittee(uint64) *consensus.Committee { return o.company.committee }
 func (o *testOrderer) KnowsGeneration(uint32) bool               { return true }
 func (o *testOrderer) IsAwaited(uint64) bool                     { return !o.company.isUnawaited }
-func (o *testOrderer) GetBudgetInterval() time.Duration          { return 0 }
-func (o *testOrderer) GetBlockInterval() time.Duration           { return o.company.blockInterval }
-func (o *testOrderer) CommitFollowedBlock(*consensus.Block)      { o.committedHeight++ }
-func (o *testOrderer) GetStatus() node.Status                    { return node.Status{} }
+func (o *testOrderer) IsReportedSlow(id ledger.NodeID) bool {
+	return o.reportCount > 1 && id == o.company.slowOrderer
+}
+func (o *testOrderer) GetBudgetInterval() time.Duration     { return 0 }
+func (o *testOrderer) GetBlockInterval() time.Duration      { return o.company.blockInterval }
+func (o *testOrderer) CommitFollowedBlock(*consensus.Block) { o.committedHeight++ }
+func (o *testOrderer) GetStatus() node.Status               { return node.Status{} }
+
+func (o *testOrderer) ReportSlowPeers(to ledger.NodeID) {
+	for _, receiver := range o.company.orderers {
+		if receiver.id == to {
+			receiver.reportCount++
+			receiver.LeaveSlowSource()
+		}
+	}
+}
 
 func (o *testOrderer) ResolveSection(*ledger.Header, ledger.PartialSection, func([]*ledger.Batch)) {
 	o.t.Error("a shared collection has a remote section")

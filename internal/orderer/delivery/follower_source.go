@@ -29,7 +29,7 @@ const (
 )
 
 // sourceState decides which voter streams the blocks. That is the primary source, with the follower's own
-// index, until another voter answers a fetch before the stream has brought the same blocks.
+// index, until its cluster reports it as slow, or another voter answers a fetch before the stream has brought the same blocks.
 type sourceState struct {
 	streamSource    ledger.NodeID
 	sourceChangedAt time.Time
@@ -86,6 +86,20 @@ func (f *follower) handleLinkChange(peer ledger.NodeID) {
 	}
 }
 
+// leaveSlowSource spreads the followers of a slow voter over the others.
+func (f *follower) leaveSlowSource() {
+	if len(f.sources) < 2 || !f.log.IsReportedSlow(f.streamSource) || !f.hasKeptSourceFor(minSourcePeriod) {
+		return
+	}
+	for offset := range f.sources {
+		source := f.sources[(f.streamSource.Index()+1+f.Self.Cluster().Shard+offset)%len(f.sources)]
+		if !f.env.IsLinkDown(source) && !f.log.IsReportedSlow(source) {
+			f.setStreamSource(source)
+			return
+		}
+	}
+}
+
 func (f *follower) noteStatedHeight(source ledger.NodeID, height uint64) {
 	if f.statedHeights[source.Index()] = height; height > f.getLastAttested().Height && source != f.streamSource {
 		f.transfer.RetrySource(source)
@@ -100,7 +114,7 @@ func (f *follower) noteAcceptedBlock(block *followedBlock) {
 		f.lagTimer.Stop()
 		f.transfer.Cancel()
 	}
-	if f.streamSource == f.primary || f.env.IsLinkDown(f.primary) || f.isLagConfirmed(height) {
+	if f.streamSource == f.primary || f.env.IsLinkDown(f.primary) || f.log.IsReportedSlow(f.primary) || f.isLagConfirmed(height) {
 		return
 	}
 	// In a private collection the primary source states every height, so it must not be later than the stream.
