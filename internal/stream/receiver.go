@@ -8,8 +8,8 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// ackPeriod is the longest delay of an acknowledgement.
-const ackPeriod = 200 * time.Millisecond
+// ackPeriod is the longest delay of an acknowledgement. It equals the periods of gossip and of broadcast announcements, whose writes it shares.
+const ackPeriod = 250 * time.Millisecond
 
 // Receiver acknowledges a stream to its senders. The owner stores the entries,
 // and drops any that it cannot take yet.

@@ -16,7 +16,7 @@ const (
 )
 
 const (
-	minProbeTimeout = 3 * ackPeriod
+	minProbeTimeout = 600 * time.Millisecond
 	maxProbeTimeout = 2 * time.Second
 )
 
