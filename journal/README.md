@@ -59,7 +59,8 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [A budget for the release deadlines](release-budget.md). It is **superseded** by the next entry.
 - [A hard limit on the timing channel](release-limit.md)
 - [Waits inside the firewall](small-blocks.md)
-- [Deferring the blocks that no local client awaits](deferred-blocks.md), which was rejected
+- [Deferring the blocks that no local client awaits](deferred-blocks.md)
+- [An orderer's socket writes at the peak](orderer-writes.md)
 - [A filter's own stalls](filter-stalls.md)
 - [Checking and rehearsing the network separation](network-separation.md)
 

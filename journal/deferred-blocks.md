@@ -1,11 +1,11 @@
 # Deferring the blocks that no local client awaits
 
-**Rejected.** `experiments/stalls/deferral.patch` applies to 0f51df55, and has the benchmark below.
+The first version, below, was rejected for a wrong reason. [The second](#the-second-version) is in `internal/stream/deferrer.go`.
 
 Most of a cluster's blocks in shared collections hold only a partner's transactions, or nothing for its shard. Each cost 18 socket writes on the way to the executors at f=g=h=1, and up to 12 more
 for its streamed batch, although no client of the company waited for it. A write costs more than executing such a block.
 
-With the patch, an orderer holds such a block until it delivers one that is awaited, or for at most 32 ms. Filters and executors
+In the first version, a patch to 0f51df55, an orderer held such a block until it delivered one that is awaited, or for at most 32 ms. Filters and executors
 need no change: the blocks arrive in one read, and leave in one write.
 
 | `BenchmarkPartnerBlocks`, simulated, one seed | Writes/s toward one company's executors | Its clients' p50 / p99, ms |
@@ -29,7 +29,17 @@ That is 3 to 5% of all segments. CPU times and latencies were too noisy to show 
 On 352 virtual machines at 40,000 tx/s, in one run of a build with the patch, the p99 of staleness was 186 ms, against 6 with v0.4.0. The p99 of the executors' queue was 79 to 330 ms.
 We blamed the patch, and **that was wrong**: a later run without it had 226 ms. Its effect on separate machines is not established, and the simulated benchmark has no dependency reads.
 
-It stays rejected because its measured gain is small, and three simulated scenarios fail with it, one of them with two leader changes in an overloaded hub.
+Its measured gain was also small, and three simulated scenarios failed with it, one of them with two leader changes in an overloaded hub.
+
+## The second version
+
+[The gains](orderer-writes.md) come from three differences.
+
+- **The deferral belongs to a link, and counts from its last write.** An idle link defers nothing, so a lone transaction and every lightly loaded test behave as before. The three scenarios pass unchanged.
+- **Half of the awaited copies are deferred too.** Each filter of row 0 gets two at once, from different orderers than its peer. Row 1 takes the first of both filters, and so still the first of all four orderers.
+- **Streamed batches use the same mechanism,** in filters too. They used to wait for their own collection's next delivery, and so caused a write of their own in a sparse collection.
+
+A filter replaces a source that is later than another orderer. A source may defer a block that another link has just carried, so a small block without replies is no evidence for that.
 
 ## What an awaited block needs
 
@@ -41,6 +51,7 @@ It stays rejected because its measured gain is small, and three simulated scenar
 
 The time at which a block enters a supplier's firewall then depends on the supplier's other collections. Nothing that a partner sees depends on that time, because commits, attestations, deliveries
 to followers and announcements all precede it. Deferring any of those would show one maker when another's orders end the wait. `TestRivalsOrdersChangeNoAnswerToDependencyProbes` probes for that.
+It fails if a voter holds its attestation for 64 ms or until its next commit in another collection, which is a mutation in `test/mutation`.
 
 ## Not built
 

@@ -44,7 +44,7 @@ In the queueing model of `experiments/timingchannel`, the median with one transa
 ## On 352 machines
 
 One run at 40,000 tx/s had a median firewall stage of 44 ms, against 57 with v0.4.0, and row 1's certification had a p99 of 27 against 38. That build also had [small blocks from every orderer](small-blocks.md)
-and the [rejected deferral](deferred-blocks.md), so the gain is not this policy's alone.
+and the [first deferral](deferred-blocks.md), so the gain is not this policy's alone.
 
 **Such short runs spend the reserve.** The filters' balance fell from 1,200 bits to about 750 by second 40, and to 330 to 560 by second 59, while nodes were killed. A lasting load
 will have longer delays: in the model above, the median rose by about a tenth once the balance had settled.

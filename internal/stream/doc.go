@@ -8,7 +8,7 @@
 // runs no timer, and a slow receiver holds back no other.
 //
 // The streams of a firewall add to that. BlockSenders and BatchReceiver move batches
-// ahead of their blocks, and a ReleaseSender omits and repeats the bodies of bundles.
+// ahead of their blocks, a Deferrer lets them share socket writes, and a ReleaseSender omits and repeats the bodies of bundles.
 // Cache holds numbered entries, and a Quota bounds memory over all collections.
 // docs/internals/firewall.md has the rules.
 package stream

@@ -31,6 +31,13 @@ func init() {
 		{"Timing: a miss with an empty bucket doubles the delay", "internal/filter/deadline/scheduler.go", "s.delays.shared.double(now)", ""},
 		{"A small block needs no source", "internal/stream/block_senders.go", " && link.loadedBytes > maxRedundantBytes", ""},
 		{"A lagging source of small blocks is replaced", "internal/filter/sources.go", "min(s.getNextHeight(), s.scoredHeight+1)", "s.getNextHeight()"},
+		{"Deferral: a partner's block waits", "internal/orderer/firewall.go", "return stream.Unawaited", "return stream.Awaited"},
+		{"Deferral: another shard's block ends it", "internal/orderer/firewall.go", "return stream.AwaitedElsewhere", "return stream.Unawaited"},
+		{"Deferral: a stopped primary sender is replaced", "internal/orderer/firewall.go", "!o.env.IsLinkDown(peer) && ", ""},
+		disable("Deferral: adds no source", "internal/filter/sources.go", "isDeferrable"),
+		{"Deferral: ends before no announced state", "internal/orderer/voter.go", "v.log.deliverer.AttestThrough(height) })",
+			"for _, other := range v.log.logs { if other != v.log && other.voter != nil { other.deliverer.AttestThrough(other.history.committed.Height) } }; " +
+				"v.log.env.NewTimer(func() { v.log.deliverer.AttestThrough(height) }).Reset(64 * time.Millisecond) })"},
 		{"Only bodies of delivered blocks are declined", "internal/filter/releases.go", "min(lowest, r.deliveredEnd)", "lowest"},
 		disable("A declined body is dropped", "internal/filter/backlog.go", "released.statement.Height < r.firstBodyHeight"),
 		{"A later copy supplies a missing body", "internal/filter/pending.go", " && !p.certified.lacksBody()", ""},

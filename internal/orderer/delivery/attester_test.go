@@ -55,3 +55,13 @@ func TestSilentVoterDelaysOnlyItsOwnFollower(t *testing.T) {
 		}
 	}
 }
+
+func TestFollowerLeavesVoterThatIsReportedSlow(t *testing.T) {
+	c := startCompany(t)
+	c.isUnawaited, c.slowOrderer = true, c.committee.GetCluster(1).Orderer(1)
+	c.OnDeliver = func(from, _ *simnet.Host, _ *wire.Message) bool { return from.GetID() != c.slowOrderer }
+	c.commitBlock()
+	if c.RunFor(20 * time.Millisecond); c.countLagging() != 0 {
+		t.Errorf("%d orderers lag behind the reported voter", c.countLagging())
+	}
+}

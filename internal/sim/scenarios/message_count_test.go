@@ -1,0 +1,54 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/sim/simnet"
+	"pinegate.example/cordon/internal/wire"
+)
+
+func TestOnlyAwaitedBlockOfSmallCommitteeHasSeparateAttestations(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, newSpeedTopology(2, "a+b+c", "a+b"))
+	s.Network.DefaultConditions = simnet.Conditions{MinDelay: time.Millisecond}
+	s.startNodes()
+	attestationCount := s.countMessages(func(from, to ledger.NodeID, message *wire.Message) bool {
+		return from.Cluster().Company == 1 && from.Cluster() != to.Cluster() && message.GetAttestations() != nil
+	})
+	for _, each := range []struct {
+		name          string
+		submitter     ledger.CompanyID
+		expectedCount int
+	}{{"a+b", 1, 8}, {"a+b", 2, 0}, {"a+b+c", 1, 0}} {
+		*attestationCount = 0
+		s.awaitReceipt(s.submitAdd(each.submitter, s.FindCollection(each.name), 0, 1))
+		s.runFor(time.Second)
+		s.requireTrue(*attestationCount == each.expectedCount, "%+v: the followers got %d attestations", each, *attestationCount)
+	}
+}
+
+func TestLeaderSubscribesToAnnouncementsOnlyForFrequentReads(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, newSpeedTopology(1, "a+b", "a"))
+	shared, private := s.FindCollection("a+b"), s.FindCollection("a")
+	s.startNodes()
+	requestCount := s.countMessages(func(_, _ ledger.NodeID, message *wire.Message) bool { return message.GetAnnouncementRequest() != nil })
+	announcementCount := s.countMessages(func(_, _ ledger.NodeID, message *wire.Message) bool { return message.GetAnnouncements() != nil })
+	// Each of the leader's 3 peers gets a request and answers it per read, or announces each block.
+	const blockCount = 120
+	for _, each := range []struct{ blocksPerRead, maxMessageCount int }{{6, 3 * blockCount / 2}, {1, 3 * blockCount * 5 / 4}} {
+		for index := range 2 * blockCount {
+			if index == blockCount {
+				*requestCount, *announcementCount = 0, 0
+			}
+			s.submitAdd(2, shared, 0)
+			if s.runFor(25 * time.Millisecond); index%each.blocksPerRead == 0 {
+				s.submitCopy(1, private, shared)
+			}
+		}
+		s.requireTrue(*announcementCount > 0 && *requestCount+*announcementCount <= each.maxMessageCount,
+			"%+v: %d requests and %d announcements", each, *requestCount, *announcementCount)
+	}
+}
