@@ -67,7 +67,7 @@ func TestEachFilterGetsAwaitedBlockAtOnceFromTwoOrderers(t *testing.T) {
 		if stopped != 0 {
 			s.GetNode(stopped).Crash(sim.KillProcess)
 		}
-		s.runFor(time.Second)
+		s.runFor(2 * deferralPeriod)
 		s.awaitReceipt(s.submitAdd(1, private, cluster.Shard))
 		var copyCounts []*int
 		for _, filter := range s.Parameters.ListInnerNeighbors(cluster.Orderer(0)) {
