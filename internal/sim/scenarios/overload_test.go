@@ -68,7 +68,10 @@ func TestBurstOfLargeValuesIsNotLimitedByBlockInterval(t *testing.T) {
 		collection := s.FindCollection("a")
 		s.startOnVirtualMachines()
 		s.delayLinks(90*time.Millisecond, func(_, to ledger.NodeID) bool { return to.Role() == ledger.RoleExecutor })
-		s.runDenseLoad(collection, 6*time.Second)
+		// The exchanges of this load can queue for over a second, which must not count as the latency of the puts.
+		for _, transaction := range s.runDenseLoad(collection, 6*time.Second) {
+			s.awaitReceipt(transaction)
+		}
 		load := s.newLargeValueLoad(collection)
 		load.sendPuts(outboxPutCount, 4000)
 		s.runFor(500 * time.Millisecond)
