@@ -86,14 +86,19 @@ func (f *follower) handleLinkChange(peer ledger.NodeID) {
 	}
 }
 
+// isReportedSlow is false in a private collection, whose attestations show a late source in every block.
+func (f *follower) isReportedSlow(source ledger.NodeID) bool {
+	return len(f.Collection.Committee) > 1 && f.log.IsReportedSlow(source)
+}
+
 // leaveSlowSource spreads the followers of a slow voter over the others.
 func (f *follower) leaveSlowSource() {
-	if len(f.sources) < 2 || !f.log.IsReportedSlow(f.streamSource) || !f.hasKeptSourceFor(minSourcePeriod) {
+	if len(f.sources) < 2 || !f.isReportedSlow(f.streamSource) || !f.hasKeptSourceFor(minSourcePeriod) {
 		return
 	}
 	for offset := range f.sources {
 		source := f.sources[(f.streamSource.Index()+1+f.Self.Cluster().Shard+offset)%len(f.sources)]
-		if !f.env.IsLinkDown(source) && !f.log.IsReportedSlow(source) {
+		if !f.env.IsLinkDown(source) && !f.isReportedSlow(source) {
 			f.setStreamSource(source)
 			return
 		}
@@ -114,7 +119,7 @@ func (f *follower) noteAcceptedBlock(block *followedBlock) {
 		f.lagTimer.Stop()
 		f.transfer.Cancel()
 	}
-	if f.streamSource == f.primary || f.env.IsLinkDown(f.primary) || f.log.IsReportedSlow(f.primary) || f.isLagConfirmed(height) {
+	if f.streamSource == f.primary || f.env.IsLinkDown(f.primary) || f.isReportedSlow(f.primary) || f.isLagConfirmed(height) {
 		return
 	}
 	// In a private collection the primary source states every height, so it must not be later than the stream.
