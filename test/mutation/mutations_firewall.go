@@ -34,7 +34,7 @@ func init() {
 		{"Deferral: a partner's block waits", "internal/orderer/firewall.go", "return stream.Unawaited", "return stream.Awaited"},
 		{"Deferral: another shard's block ends it", "internal/orderer/firewall.go", "return stream.AwaitedElsewhere", "return stream.Unawaited"},
 		{"Deferral: a stopped primary sender is replaced", "internal/orderer/firewall.go", "!o.env.IsLinkDown(peer) && ", ""},
-		disable("Deferral: adds no source", "internal/filter/sources.go", "isDeferrable"),
+		{"Deferral: adds no source", "internal/filter/sources.go", "if isDeferrable", "if false"},
 		{"Deferral: ends before no announced state", "internal/orderer/voter.go", "v.log.deliverer.AttestThrough(height) })",
 			"for _, other := range v.log.logs { if other != v.log && other.voter != nil { other.deliverer.AttestThrough(other.history.committed.Height) } }; " +
 				"v.log.env.NewTimer(func() { v.log.deliverer.AttestThrough(height) }).Reset(64 * time.Millisecond) })"},
