@@ -12,7 +12,7 @@ const (
 	// DefaultBusyBytesPerSecond is the rate of the leader's copies of batches that makes a collection
 	// busy, if they would exceed it during a loadPeriod of block time. It stays busy until they fall below half of that.
 	// Below it, the reports cost every orderer more than the copies cost the leader. See journal/flow-lanes-trial.md.
-	DefaultBusyBytesPerSecond = 64 << 20
+	DefaultBusyBytesPerSecond = 48 << 20
 	loadPeriod                = 250 * time.Millisecond
 	// A transaction counts with at most maxCountedTransactionBytes. Larger ones travel in the lane in any case.
 	maxCountedTransactionBytes = 1 << 10

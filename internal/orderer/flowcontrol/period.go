@@ -18,7 +18,7 @@ func roundUpToPeriod(interval time.Duration) time.Duration {
 	return period
 }
 
-// periodSelector chooses the time between the proposals of a private collection.
+// periodSelector chooses the time between the proposals of a collection whose batches close in phase with them.
 //
 // A leader can propose only once its previous block is notarized. With a shorter period than that takes, it would miss
 // the ends of the bursts, and the additional batches would only slow it down. See journal/critical-path.md.

@@ -22,6 +22,8 @@ const (
 	periodsPerInterval = 2
 	// A collection with more than turnTransactionCount transactions per requested interval does not wait for its turn.
 	turnTransactionCount = 16
+	// lanePeriod is the period of a saturated shared collection with lanes. A shorter one costs every orderer more messages than it saves time.
+	lanePeriod = 48 * time.Millisecond
 	// budgetCheckPeriod bounds how long a leader keeps obeying an interval that has been withdrawn.
 	budgetCheckPeriod = 250 * time.Millisecond
 )
@@ -30,6 +32,9 @@ const (
 // Most of a small block's cost is fixed, so fewer blocks free CPU time for transactions.
 type Schedule struct {
 	Slowdown Slowdown
+	// UsesLanes is true while all batches of a shared collection travel in lanes. Each costs every orderer messages,
+	// so origins then close one batch per block, as they do in a private collection.
+	UsesLanes bool
 
 	budget   *Budget
 	isShared bool
@@ -95,6 +100,10 @@ func (s *Schedule) GetInterval() time.Duration {
 
 // GetBatchInterval returns the time between an origin's batches for one section.
 func (s *Schedule) GetBatchInterval() time.Duration {
+	if period := s.clock.period; period > 0 && s.UsesLanes {
+		// A faulty leader's period must not multiply the batches of a loaded collection.
+		return max(min(s.GetInterval(), saturatedInterval).Truncate(period), period)
+	}
 	if period := s.clock.period; period > 0 && !s.isShared {
 		// A faulty leader's period must not delay the batches of an unloaded cluster.
 		interval := max(s.GetInterval(), s.GetToleratedInterval())
@@ -139,9 +148,9 @@ func (s *Schedule) getBudgetDelay(transactionCount int, budgetInterval time.Dura
 func (s *Schedule) GetProposalDelay(transactionCount int) time.Duration {
 	now, requested := s.budget.env.Now(), s.getObeyedInterval()
 	delay, maxDelay := timing.GetRemaining(s.GetInterval(), s.proposedAt, now), timing.GetRemaining(saturatedInterval, s.proposedAt, now)
-	if !s.isShared {
+	if s.isInPhase() {
 		period := s.selectPeriod()
-		if delay = getDelayInPhase(s.proposedAt, s.arrivals.findBestPhase(period), period, now); period <= saturatedInterval {
+		if delay = getDelayInPhase(s.proposedAt, s.arrivals.findBestPhase(period), period, now); period <= saturatedInterval || s.UsesLanes {
 			maxDelay = delay
 		}
 	} else if requested > 0 {
@@ -156,7 +165,14 @@ func (s *Schedule) GetProposalDelay(transactionCount int) time.Duration {
 	return delay
 }
 
+func (s *Schedule) isInPhase() bool { return !s.isShared || s.UsesLanes }
+
 func (s *Schedule) selectPeriod() time.Duration {
+	if s.UsesLanes {
+		// Between distant sites, a block would otherwise hold several batches of each origin.
+		distanceInterval := min(s.periods.notarizationTime.GetSmoothed()*2/3, maxPeriod)
+		return s.periods.selectPeriod(max(min(s.GetInterval(), lanePeriod), distanceInterval, getBusyInterval(s.getObeyedInterval())))
+	}
 	return s.periods.selectPeriod(max(s.GetInterval(), s.getObeyedInterval()))
 }
 
@@ -173,7 +189,7 @@ func (s *Schedule) NoteProposal() (periodMs uint32) {
 	}
 	s.proposedAt, s.waitingSince, s.isNotarizing = s.budget.env.Now(), time.Time{}, true
 	s.arrivals.applyDecay()
-	if s.isShared {
+	if !s.isInPhase() {
 		return 0
 	}
 	return uint32(s.selectPeriod().Milliseconds())

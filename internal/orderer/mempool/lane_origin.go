@@ -28,7 +28,7 @@ type laneState struct {
 
 func newLaneState(m *member) laneState {
 	newRelay := func(isEarlyCopy bool) *coalescer[*ledger.Batch] {
-		return &coalescer[*ledger.Batch]{env: m.env, period: relayPeriod, sendItems: func(batches []*ledger.Batch) {
+		return &coalescer[*ledger.Batch]{member: m, period: relayPeriod, burstDelay: relayPeriod / 2, sendItems: func(batches []*ledger.Batch) {
 			for len(batches) > 0 {
 				sent := limitBatches(batches[:min(len(batches), ledger.MaxBatchesPerBlock)], ledger.MaxBlockBytes)
 				message := &wire.Batches{Batches: ledger.EncodeBatches(sent), Fanout: wire.Fanout_FANOUT_FROM_RELAY, EarlyCopy: isEarlyCopy, InLane: true}
@@ -47,13 +47,14 @@ func newLaneState(m *member) laneState {
 }
 
 // coalescer sends items at the end of the current round, but at most once per period. A lone item therefore does not wait.
+// The batches of a busy collection arrive in bursts, so the first item then waits for burstDelay.
 type coalescer[Item any] struct {
-	env       node.Env
-	period    time.Duration
-	sendItems func([]Item)
-	items     []Item
-	sentAt    time.Time
-	timer     node.Timer
+	*member
+	period, burstDelay time.Duration
+	sendItems          func([]Item)
+	items              []Item
+	sentAt             time.Time
+	timer              node.Timer
 }
 
 func (c *coalescer[Item]) addItems(items ...Item) {
@@ -68,7 +69,11 @@ func (c *coalescer[Item]) addItems(items ...Item) {
 		})
 	}
 	c.items = append(c.items, items...)
-	node.StartTimer(c.timer, timing.GetRemaining(c.period, c.sentAt, c.env.Now()))
+	delay := timing.GetRemaining(c.period, c.sentAt, c.env.Now())
+	if c.router.IsBusy() && timing.GetRemaining(2*c.period, c.sentAt, c.env.Now()) == 0 {
+		delay = c.burstDelay
+	}
+	node.StartTimer(c.timer, delay)
 }
 
 // relayBatches passes on the batches of an offer that were new to this relay.
@@ -89,6 +94,9 @@ func (m *member) relayBatches(added []*ledger.Batch, received offer) {
 func (m *member) selectsLane(batch *ledger.Batch) bool {
 	return m.Directory.ShardCount > 1 && m.log.GetDelivered().HasLanes() && (m.isLarge(&batch.BatchSummary) || m.router.IsBusy())
 }
+
+// IsBusy reports whether small batches travel in their lane too.
+func (m *Mempool) IsBusy() bool { return m.router.IsBusy() && m.log.GetDelivered().HasLanes() }
 
 // getLaneCluster returns the cluster of company in this orderer's lane.
 func (m *member) getLaneCluster(company ledger.CompanyID) ledger.ClusterID {

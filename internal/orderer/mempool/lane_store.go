@@ -23,7 +23,10 @@ type laneStore struct {
 
 func newLaneStore(p *shardPool) *laneStore {
 	s := &laneStore{shardPool: p, isAnswering: map[ledger.NodeID]bool{}}
-	s.unreported = &coalescer[*heldBatch]{env: p.env, period: reportPeriod, sendItems: func(due []*heldBatch) { s.sendReports(due, s.listOwnVoters()...) }}
+	s.unreported = &coalescer[*heldBatch]{
+		member: p.member, period: reportPeriod, burstDelay: 3 * reportPeriod / 2,
+		sendItems: func(due []*heldBatch) { s.sendReports(due, s.listOwnVoters()...) },
+	}
 	p.handleLaneBatch = func(held *heldBatch) { s.unreported.addItems(held) }
 	return s
 }

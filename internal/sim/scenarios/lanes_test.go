@@ -430,3 +430,30 @@ func TestPausedRelayHardlyDelaysItsMember(t *testing.T) {
 		})
 	}
 }
+
+// Each batch costs every orderer of its lane messages, and one that closes just after a proposal waits for a second interval.
+func TestBusyOriginsCloseOneBatchPerBlock(t *testing.T) {
+	runLaneScenario(t, func(s *scenario, collection *ledger.Collection) {
+		s.BusyBytesPerSecond = 100 << 10
+		s.startNodes()
+		runLoad := func(duration time.Duration) []*sim.Transaction {
+			transactions, err := s.RunOpenLoad(1000, duration, func() []*sim.Transaction {
+				return []*sim.Transaction{s.submitAdd(ledger.CompanyID(1+s.Random.IntN(2)), collection, 0)}
+			})
+			s.requireNoError(err)
+			return transactions
+		}
+		runLoad(2 * time.Second)
+		firstHeight := s.getTip(collection).Height
+		batchCount := s.countMessages(func(_, _ ledger.NodeID, message *wire.Message) bool {
+			return message.GetBatches().GetFanout() == wire.Fanout_FANOUT_TO_RELAY
+		})
+		transactions := runLoad(time.Second)
+		tip, originCount := s.getTip(collection), 2*s.Parameters.OrdererCount()
+		blockCount := int(tip.Height - firstHeight)
+		s.requireTrue(*batchCount > 0 && *batchCount <= (blockCount+1)*originCount, "%d origins closed %d batches for %d blocks", originCount, *batchCount, blockCount)
+		s.awaitMaxLatency(transactions)
+		median, period := s.MeasureLatency(transactions).Median, time.Duration(tip.PeriodMs)*time.Millisecond
+		s.requireTrue(median < period/2+20*time.Millisecond, "the median latency is %v, with a period of %v", median, period)
+	}, "a+b")
+}
