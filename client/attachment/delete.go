@@ -2,6 +2,7 @@ package attachment
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -21,7 +22,11 @@ func Delete(ctx context.Context, c *client.Client, options Options) (position ui
 	if err != nil {
 		return 0, err
 	}
-	return receipt.ID.Position, w.deleteUploads(ctx, receipt.ID.Position, "")
+	// Only a repetition finds its position pruned. The next change deletes any chunks that the first attempt has left.
+	if err := w.deleteUploads(ctx, receipt.ID.Position, ""); !errors.Is(err, client.ErrHistoryPruned) {
+		return receipt.ID.Position, err
+	}
+	return receipt.ID.Position, nil
 }
 
 // Purge is client.Purge for the manifest and for the chunks of all versions of a file. It returns the last position that it has used.

@@ -179,6 +179,13 @@ func (w writer) findEarlierPut(ctx context.Context, info Info, refusal error) (*
 		return nil, fmt.Errorf("the first attempt with this idempotency key: %w", &client.RefusedError{Receipt: execution.BuildReceipt()})
 	}
 	earlier, err := Open(ctx, w.Client, client.Query{Collection: w.Collection, At: &execution.ID.Position}, w.options.Key)
+	if errors.Is(err, client.ErrHistoryPruned) {
+		// The retention keeps a manifest until it is replaced. Afterwards nothing shows which content the first attempt had.
+		earlier, err = Open(ctx, w.Client, client.Query{Collection: w.Collection}, w.options.Key)
+		if errors.Is(err, ErrNotFound) || err == nil && earlier.Position != execution.ID.Position {
+			return nil, &client.UnknownError{IdempotencyKey: w.options.IdempotencyKey, Reason: client.ReasonHistoryPruned, Execution: &execution}
+		}
+	}
 	switch {
 	case err != nil && !errors.Is(err, ErrNotFound):
 		return nil, err
