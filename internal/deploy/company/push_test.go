@@ -100,3 +100,19 @@ func TestPushRefusesUnencryptedUpdate(t *testing.T) {
 	_, err := fleet.Push(t.Context(), fleet.Options{Sources: []monitor.Source{source}, Timeout: time.Second, Output: io.Discard}, filepath.Dir(path))
 	c.requireError(err, "is not encrypted")
 }
+
+func TestPushRefusesCertificateThatItsHostWouldReject(t *testing.T) {
+	t.Parallel()
+	for _, clockErrorDays := range []int{2, -30 * 365} {
+		c := startBundledCeremony(t)
+		c.runSteps("a", func(d *Directory) error {
+			d.env.Now = d.env.Now.AddDate(0, 0, clockErrorDays)
+			_, err := d.WriteUpdates(UpdateOptions{OutputDirectory: filepath.Join(c.root, "updates")})
+			return err
+		})
+		path := filepath.Join(c.root, "updates", firstExecutor)
+		source := monitor.NewSocketSource(require.Value(envelope.Load(path)).Node, "a", filepath.Join(c.root, "absent.sock"))
+		_, err := fleet.Push(t.Context(), fleet.Options{Sources: []monitor.Source{source}, Timeout: time.Second, Output: io.Discard}, filepath.Dir(path))
+		c.requireError(err, "but this host's clock shows")
+	}
+}

@@ -3,6 +3,7 @@ package envelope
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -60,6 +61,9 @@ type Envelope struct {
 	FormatVersion int           `json:"format_version"`
 	Node          ledger.NodeID `json:"node"`
 	Revision      uint64        `json:"revision"`
+	// NotBefore and NotAfter are those of the node's new certificate, in Unix seconds, or zero without one.
+	NotBefore int64 `json:"not_before,omitempty"`
+	NotAfter  int64 `json:"not_after,omitempty"`
 	// IsEncrypted is false only during an upgrade from v0.1.0, whose nodes cannot report their envelope keys.
 	IsEncrypted bool   `json:"is_encrypted"`
 	Payload     []byte `json:"payload"`
@@ -84,6 +88,9 @@ func Save(directory string, content *Content, authority crypto.Signer, publicKey
 	e := Envelope{
 		FormatVersion: formatVersion, Node: ledger.NodeID(content.Update.Config.Node), Revision: content.Update.Config.Revision,
 		IsEncrypted: len(publicKey) > 0,
+	}
+	if certificate, err := x509.ParseCertificate(content.Update.Config.Tls.GetCertificate()); err == nil {
+		e.NotBefore, e.NotAfter = certificate.NotBefore.Unix(), certificate.NotAfter.Unix()
 	}
 	if e.Payload, err = json.Marshal(encodedContent{*content, encodedUpdate}); err == nil && e.IsEncrypted {
 		e.Payload, err = seal.EncryptMessage(rand.Reader, publicKey, []byte(encryptionContext), e.Payload)

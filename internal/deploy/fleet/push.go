@@ -89,6 +89,12 @@ func (s *session) loadDeliveries(targets []*target, updatesDirectory string) (de
 			return nil, fmt.Errorf("the update in %s is not encrypted, so keep it off this host; apply it with \"cordon node apply\", "+
 				"or confirm that node's state and write another", directory)
 		}
+		// Filters and executors have no reliable clock, and would load a certificate with which this host cannot reach them again.
+		if now := time.Now(); sealed.NotAfter != 0 && (now.Unix() < sealed.NotBefore || now.Unix() > sealed.NotAfter) {
+			formatTime := func(seconds int64) string { return time.Unix(seconds, 0).UTC().Format(time.RFC3339) }
+			return nil, fmt.Errorf("the certificate in %s is valid only from %s to %s, but this host's clock shows %s; correct that clock, "+
+				"or that of the company directory's machine and write another update", directory, formatTime(sealed.NotBefore), formatTime(sealed.NotAfter), formatTime(now.Unix()))
+		}
 		timeout := min(s.Timeout+time.Duration(measureFiles(directory)/minInstallBytesPerSecond)*time.Second, updater.MaxTimeout)
 		deliveries = append(deliveries, &delivery{target: t, directory: directory, sealed: sealed, timeout: timeout})
 	}
