@@ -64,6 +64,38 @@ These follow replaced mechanisms, and the new tests promise less.
 
 No existing test gained a skip. The new test of the Debian package skips without systemd. No fixed seed was changed, but new variants, lanes and format 4 change what each random seed draws.
 
+## The release scheduler and admission
+
+A second model compared these with v0.4.0, by reading.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The scheduler's tests of stalled and slow collections, one stall, idle time, late ticks and a corrected clock | Another driver, and up to 450 collections | As strict, or stricter |
+| `TestCertificationTimeAffectsOnlyMissCount`, `TestEntropyOfMissesStaysWithinBudget`, `TestDelaysPastLimitCauseFewMisses` | Replaced by the tests of the bucket, which charge every difference in the output | They bounded an average. The limit is now enforced |
+| `TestDelayRecoversWithinSeconds` | 10 s for one collection as before; 12 and 15 s for the new cases | As strict |
+| `TestLateReleaseHasFewPermittedTimes` | A late release may wait for half of its latency instead of three eighths | Looser |
+| `TestOverloadKeepsExecutorsBusy` | It no longer counts late releases | Looser; the bucket bounds their cost |
+| `TestOnlyLastingQueueingLengthensTheInterval` | Queueing starts at 500 ms instead of 80 | The threshold changed with the filters' delay |
+| `TestKnownBugManyShortCallsCauseNoPause` | Removed with the pauses | Credits count the steps of every call |
+| The other tests of the pacer, the phase and stalled reads | Names and constructors | As strict |
+
+## Ports of reproducers
+
+These six had stopped running, because a fix had changed their trigger.
+
+| Reproducer | Test |
+|---|---|
+| The audit accuses orderers after a clock correction | `TestAuditAccusesNoOrdererAfterClockCorrection`. Only format 3 still has the trigger |
+| The audit rejects a pruned log with a long vector | `TestAuditAcceptsPrunedLogWithLongVector` |
+| A restore readmits a revoked client | `TestSiteRestoreReadmitsNoRevokedClient` |
+| A restore undoes a purge | `TestClusterRestoreRevealsNoPurgedRecord` |
+| A pruned retry is reported as not sent | `TestRetryOfPrunedOutcomeIsUnknown` and the gateway's tests of permanent reasons already had its steps |
+| A removed member cannot close | `TestRemovedMemberClosesCollectionsThatReadEachOther`, `TestClosureInCycleIsRefusedWithoutTheOtherCollection` and `TestClosureIncludesOtherCollections` already had its steps |
+
+The reproducer of [separate closures](transfers.md) found its trigger in only half of its runs. It cuts a link at the first delivery of a lot. A new process first declares too few steps, and the executors
+do not execute that attempt, so the copies differed only if the relay came before the command. With the relays paused, 0 of 8 runs had the trigger. With a command that may not deliver, 7 of 7 had it and doubled nothing,
+and v0.4.0 doubled the lot in 3 of 3.
+
 ## Not reviewed
 
-The rewritten tests of the release scheduler and the timing channel, of admission and flow control (other than those above), of transfers between closed collections, and of encrypted updates. The narrower mutation of contract queries was not run.
+The rewritten tests of the timing channel's model, of transfers between closed collections, and of encrypted updates. The narrower mutation of contract queries was not run.

@@ -33,6 +33,8 @@ type disaster struct {
 	lost, survivors []local.Node
 	// beforeStart, unless nil, runs once every node has the update with the restore.
 	beforeStart func()
+	// plan is the output of the command in restoreWithLoss.
+	plan string
 }
 
 func TestOperationsDisasterRecovery(t *testing.T) {
@@ -156,7 +158,8 @@ func (d *disaster) restoreWithLoss() uint64 {
 	// The operator loses the first output, and repeats the command.
 	d.runAs("maker", "%s %s", command, match[0])
 	require.NoError(d.t, os.RemoveAll(d.getPath(d.name, "updates")))
-	d.t.Log(d.runAs("maker", "%s %s", command, match[0]))
+	d.plan = d.runAs("maker", "%s %s", command, match[0])
+	d.t.Log(d.plan)
 	d.restoreNodes()
 	position := require.Value(strconv.ParseUint(match[1], 10, 64))
 	if backedUp := d.findBackedUpPosition(); position < backedUp {
