@@ -2,13 +2,51 @@ package sim
 
 import (
 	"cmp"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/node"
 	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/wire"
 )
+
+// DrawVersionRetention returns the retention of versions in the run of seed. It is zero for three quarters of the seeds.
+// The outages of a run can exceed it.
+func DrawVersionRetention(seed uint64) time.Duration {
+	random := rand.New(rand.NewPCG(seed, 58))
+	if random.IntN(4) > 0 || HasOutcomeExpiry(seed) || DrawFirstFormat(seed) < ledger.Format3 {
+		return 0
+	}
+	return time.Duration(1+random.IntN(4)) * time.Second
+}
+
+// approveVersionRetention has every company approve retention, unless that is zero, and waits for their updates.
+func (w *World) approveVersionRetention(retention time.Duration) error {
+	if retention == 0 {
+		return nil
+	}
+	w.Counters["run/version retention"]++
+	w.CaptureOutcomes()
+	for _, o := range w.operators {
+		o.RetainVersions(retention)
+		if err := w.RunUntil(ConvergenceTimeout, "the updates with a retention", o.IsIdle); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// countErasingExecutors counts the running executors that have deleted versions.
+func (w *World) countErasingExecutors() {
+	for _, n := range w.ListNodes(func(n *Node) bool { return n.ID.Role() == ledger.RoleExecutor && n.IsRunning() }) {
+		if slices.ContainsFunc(n.GetStatus().Collections, func(status node.CollectionStatus) bool { return status.ErasedPosition > 0 }) {
+			w.Counters["event/executor has erased versions"]++
+		}
+	}
+}
 
 // RetainLogs gives all of the company's collections the retention, and starts to update its orderers.
 func (o *Operator) RetainLogs(retention time.Duration) {

@@ -50,11 +50,12 @@ func RunSeed(seed uint64, options Options) (result Result) {
 			n.SetWireVersion(drawElement(w.Random, []wire.ProtocolVersion{result.Topology.Format.GetWireVersion(), wire.CurrentVersion}))
 		}
 	}
-	result.Err = w.runRandomScenario(HasOutcomeExpiry(seed))
+	result.Err = w.runRandomScenario(HasOutcomeExpiry(seed), DrawVersionRetention(seed))
 	if result.Err == nil && HasMembershipChanges(seed) {
 		result.Err = w.RunMembershipChanges(1 + w.Random.IntN(3))
 	}
 	w.countCollectionChanges()
+	w.countErasingExecutors()
 	w.Counters["run/events"] = int(w.Network.CountEvents())
 	w.Counters["run/virtual seconds"] = int(w.Network.GetElapsed().Seconds())
 	for _, collection := range w.Collections {

@@ -51,6 +51,7 @@ func TestFixedSeeds(t *testing.T) {
 	}
 	expectedNames = append(expectedNames, "event/snapshot computed", "event/snapshot fetched", "event/wait for a snapshot or history")
 	expectedNames = append(expectedNames, "event/epoch", "event/epoch end proved by a closing block")
+	expectedNames = append(expectedNames, "event/executor has erased versions", "query/pruned", "transaction/pruned outcome")
 	expectedNames = append(expectedNames, "change/dependency added", "change/key rotated", "change/format raised",
 		"client/not executed: REASON_DEPENDENCY_PENDING", "client/not executed: REASON_WRONG_KEY_EPOCH", "client/not executed: REASON_CLIENT_TOO_OLD")
 	for _, kind := range changeKinds {

@@ -19,10 +19,13 @@ const (
 	longOutageSteps = 20
 )
 
-func (w *World) runRandomScenario(hasOutcomeExpiry bool) error {
+func (w *World) runRandomScenario(hasOutcomeExpiry bool, versionRetention time.Duration) error {
 	w.Network.DefaultConditions.MaxDelay = w.drawDuration(300*time.Microsecond, 20*time.Millisecond)
 	w.Network.MaxJobDelay = w.drawDuration(100*time.Microsecond, 10*time.Millisecond)
 	w.Start()
+	if err := w.approveVersionRetention(versionRetention); err != nil {
+		return err
+	}
 	if hasOutcomeExpiry {
 		if err := w.runOutcomeExpiry(); err != nil {
 			return err
