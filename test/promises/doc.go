@@ -3,7 +3,8 @@
 // It records every transaction and query that clients make through the public SDK
 // and the gateway while real processes fail and contracts are upgraded, and compares
 // the record with a model written from the manual. The recorder and the checker
-// import no other package of the product than the SDK.
+// import no other package of the product than the SDK. Transfers, calls with discovered
+// keys, evaluations, files and loads run beside that load, each with a model of its own.
 //
 //	go test ./test/promises -v -timeout 30m -duration 5m -seed 2
 //

@@ -39,6 +39,7 @@ func TestPromisesHoldAcrossMemberChangesAndRetention(t *testing.T) {
 	in.load = ld
 	exportReceiptKeys(t, d)
 	d.StartNodes(d.Nodes...)
+	finishApplications := startApplications(t, d, companies[:3], *seed)
 	ld.addCompany(t, d, "a", *seed)
 	ld.addCompany(t, d, "b", *seed)
 	for _, w := range ld.workers {
@@ -88,13 +89,14 @@ func TestPromisesHoldAcrossMemberChangesAndRetention(t *testing.T) {
 		runRounds("mixed")
 	}
 	runRounds("executor-disks", "mixed", "power-loss", "executor-restarts")
+	violations := finishApplications(remaining)
 	ld.finishLoad(t)
 	in.finishMirror()
 	d.KillNodes(d.ListCompanyNodes("c")...)
 	d.WaitForConvergence()
 	final := maps.Clone(l.Members)
 	final[changedCollection] = remaining
-	in.checkRecord(ld.auditLogs(t, d, final), "pruned get", "pruned scan", "pruned history", "pruned feed")
+	in.checkRecord(append(violations, ld.auditLogs(t, d, final)...), "pruned get", "pruned scan", "pruned history", "pruned feed")
 }
 
 // addMemberWorker returns a worker of company in changedCollection, with a new profile.

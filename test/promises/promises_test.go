@@ -59,6 +59,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	in.syncTree(directory)
 	d.StartNodes(d.Nodes...)
 	finishTransfers := startTransfers(t, d, l, *seed)
+	finishApplications := startApplications(t, d, companies, *seed)
 	in.load = startLoad(t, d, l, *seed)
 	in.saveHistoryOnFailure()
 	in.waitForProgress("")
@@ -77,10 +78,11 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		}
 		in.runRound(name)
 	}
+	violations := finishApplications(companies)
 	in.load.finishLoad(t)
 	in.load.recordFinalPurge(t)
 	in.finishMirror()
-	violations := finishTransfers()
+	violations = append(violations, finishTransfers()...)
 	d.WaitForConvergence()
 	in.checkRecord(append(violations, in.load.auditLogs(t, d, l.Members)...), "purge applied", "purged in history", "purged in mirror")
 	if *shouldAdvanceClocks {

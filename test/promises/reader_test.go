@@ -86,7 +86,7 @@ func (r *recorder) recordQuery(first, continuing *session, q *query, limit int, 
 }
 
 func (r *recorder) addQuery(q *query, err error) {
-	q.End, q.Failure, q.Items = r.getTime(), classifyFailure(err), slices.DeleteFunc(q.Items, isTransferItem)
+	q.End, q.Failure, q.Items = r.getTime(), classifyFailure(err), slices.DeleteFunc(q.Items, isOutsideModel)
 	if pruned, isPruned := errors.AsType[*client.PrunedError](err); isPruned {
 		q.EarliestPosition = pruned.EarliestPosition
 	}

@@ -60,9 +60,11 @@ type payment struct {
 	verdicts []client.MessageStatus
 }
 
-// isTransferItem selects what the model does not know.
-func isTransferItem(each item) bool {
-	return slices.ContainsFunc(each.Writes, func(write record) bool { return strings.HasPrefix(write.Key, transferName) })
+// isOutsideModel selects the writes that checkTransfers and applicationRecord check.
+func isOutsideModel(each item) bool {
+	return slices.ContainsFunc(each.Writes, func(write record) bool {
+		return strings.HasPrefix(write.Key, transferName) || strings.HasPrefix(write.Key, applicationName)
+	})
 }
 
 // startTransfers sends amounts both ways, and abandons many deliveries to two relays. The result stops that and calls checkTransfers.
