@@ -79,8 +79,8 @@ type World struct {
 	// capture is nil before CaptureOutcomes.
 	capture *outcomeCapture
 	// operators is indexed by company ID minus one.
-	operators                                    []*Operator
-	hasChanges, hasCollectionChanges, hasUpgrade bool
+	operators                                                       []*Operator
+	hasChanges, hasCollectionChanges, hasUpgrade, hasShortRetention bool
 	// lateApprovers had not approved the format when the faults ended, although another company had.
 	lateApprovers []*Operator
 }
