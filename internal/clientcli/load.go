@@ -70,6 +70,9 @@ func explainTransferError(err error, idempotencyKey string) error {
 	}
 	advice := fmt.Sprintf("To complete it without applying anything twice, repeat the command with --idempotency-key %q", idempotencyKey)
 	if unknown, isUnknown := errors.AsType[*client.UnknownError](err); isUnknown {
+		if unknown.Execution != nil {
+			return &OutcomeError{ExitUnknown, fmt.Sprintf("%v\n%s", err, clientjson.ExplainUnknownReason(unknown.Reason))}
+		}
 		return &OutcomeError{ExitUnknown, fmt.Sprintf("%v\n%s\n%s", err, clientjson.ExplainUnknownReason(unknown.Reason), advice)}
 	}
 	_, isIncomplete := errors.AsType[*bulk.IncompleteError](err)
