@@ -30,6 +30,9 @@ func newOperators(w *World) (operators []*Operator) {
 	for _, member := range w.Consortium.Members {
 		random := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, "operator", member.GetID())))
 		env := provision.Environment{Random: random, Now: simnet.StartTime, Suite: member.Directory.Suite}
+		// Concurrent worlds share the consortium, and a scenario may set the company's fields.
+		member = new(*member)
+		member.Company = new(*member.Company)
 		operators = append(operators, &Operator{Member: member, Environment: env, world: w})
 	}
 	return operators
