@@ -87,12 +87,17 @@ func (w *World) awaitQuiescence() error {
 }
 
 func (w *World) awaitEqualHeights() error {
-	for deadline := w.Network.GetElapsed() + ConvergenceTimeout; ; {
+	deadline := w.Network.GetElapsed() + ConvergenceTimeout
+	if w.hasShortRetention {
+		// A rebuilt executor waits until a dependent that cannot read the collection has a timestamp after its base, by any clock.
+		deadline += 2 * ledger.MaxClockError
+	}
+	for {
 		err := w.checkHeights()
 		if err == nil {
 			return nil
 		}
-		if w.Network.IsQuiescent() || w.Network.GetElapsed() >= deadline {
+		if w.Network.IsQuiescent() && !w.hasShortRetention || w.Network.GetElapsed() >= deadline {
 			return fmt.Errorf("at %v: no convergence: %w\n%s", w.Network.GetElapsed(), err, w.DescribeState())
 		}
 		if err := w.RunFor(convergencePollPeriod); err != nil {
