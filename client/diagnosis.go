@@ -32,6 +32,10 @@ func (t *route) explainCause(cause error, reason Reason) error {
 	if !t.cluster.hasResponsiveOrderer() {
 		return fmt.Errorf("%w; %w: none of shard %d answers", cause, ErrUnreachable, shard)
 	}
+	if clock, now := t.ordererClock.Load(), time.Now(); clock != nil && clock.estimateTime(now).Sub(now) > submissionLifetime {
+		return fmt.Errorf("%w; this machine's clock is %s behind the orderers', so its submissions have expired when they arrive",
+			cause, clock.estimateTime(now).Sub(now).Round(time.Second))
+	}
 	if partners := t.listPartners(); len(partners) > 0 {
 		return fmt.Errorf("%w; this company's orderers are reachable, and %q may be waiting for another member: %s",
 			cause, t.target.Name, strings.Join(partners, ", "))

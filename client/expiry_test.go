@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,6 +80,24 @@ func TestMemberWithSlowClocksSubmitsToIdleCollection(t *testing.T) {
 			l.requireApplied(c, put)
 		}
 		l.requireApplied(c, newPayment("", 0))
+	})
+}
+
+// The call waits for a key probe, which the orderers reject as expired.
+func TestTimeoutOfSlowClockNamesThatClock(t *testing.T) {
+	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
+		c := l.openClient()
+		l.runLocked(func() {
+			for _, n := range l.world.Nodes {
+				n.Host.SetClockOffset(2 * time.Hour)
+			}
+		})
+		time.Sleep(2 * DefaultKeyLease)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if _, err := c.Submit(ctx, newPayment("", 0)); err == nil || !strings.Contains(err.Error(), "clock is 2h0m0s behind") {
+			t.Errorf("the error is %v, expected the clock's offset", err)
+		}
 	})
 }
 
