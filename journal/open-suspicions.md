@@ -39,7 +39,7 @@ Models noted these while they tested or changed the code after v0.3.0. Unless an
 - A removed member's orderers may count as witnesses for a standby that is still in the old epoch.
 - Seen once: a shared collection stalled after a partner had lost a published replacement and replaced another orderer, while its `apply` reported a working node.
 - Seen once: `apply` reported a working executor whose syncs took 3 s. After a start, an executor can be ready for 5 s before it checks its links to its peers.
-- Seen: beside orderers of v0.3.0, an orderer without any seat notices no wrong clock. Those orderers also refuse a restore's suspension of clients.
+- Seen: beside orderers of v0.3.0, an orderer without any seat notices no wrong clock. Those orderers also refuse a restore's suspension of clients. They no longer connect, so neither can recur.
 - `company recover` may miss a certificate lifetime that only executors had.
 - With a dependency that is written only every few seconds, a voter may notice a long lag later than its leader, and complain.
 - A slow cluster whose first release takes over 15 s counts as stopped, and requests no slowdown. Frequent requests for slowdowns show more of a cluster's load to partners.

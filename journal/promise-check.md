@@ -272,3 +272,24 @@ keys are used for new records, and long keys cause merges of the index. Every me
 
 With one company's executors planted to expire records 10 minutes early, the check found different records in both of its shared collections. All nodes reported ready, and no earlier check noticed.
 The fork of v0.3.0 was not reproduced this way; it needs a merge within a window of 10 minutes, and has [its own tests](bugs/store-layout/members-fork-after-key-expiry.md).
+
+## Discovered keys, dry runs, files and loads
+
+These run beside the main load, under a prefix that its model ignores. Extending that model would have tied four more features to its serial replay, and each has a simpler rule of its own:
+a queue's calls replay in the order of their positions, and a dry run, a file or a scan at a position must show that state. Each write is interrupted, and repeated with its idempotency key.
+The first runs had 59 and 462 queue calls, 48 and 334 dry runs, 11 and 77 changes of a file, and 8 and 55 loads, without a violation. The second run changes the members and passes a retention.
+
+A model-written script also took these features through one deployment of 44 nodes: v0.4.0, one upgraded company, format 5 by pushed updates, a site restore, clock errors of 2 hours, emptied disks, a purge and a retention of 8 s.
+Its model had written none of them.
+
+| Finding | Now |
+|---|---|
+| `fleet push` delivered an update from a directory whose clock was 3 days ahead. The first executor of each cluster loaded it, and its operator host could then not reach it to push a corrected one | The update states its certificate's validity, and the push refuses it first. The executor cannot decide that, since it has no reliable clock |
+| After a retention, a repeated `file put` or `file delete` failed on every attempt, and the gateway asked for another | It returns its result while the file is current, and otherwise the position at which it applied |
+| A client whose clock was 2 hours behind reported only a timeout, as in v0.4.0 | The error names the offset |
+| `bench run` exited with 0 after the deployment had stopped answering | It prints its summary, and fails |
+
+The interpreter's direct calls gave the results, steps and error texts of v0.4.0 in 30,000 runs of 15,000 random programs. Half of those runs failed, 1,651 of them at the limit of nested calls.
+
+A quarter of the simulator's seeds now have a retention of 1 to 4 s. Their first failures were all the simulator's: it awaited receipts that the retention had deleted, required quiescence although idle logs order probes,
+and gave up on a rebuilt executor that awaited the next probe.
