@@ -9,11 +9,9 @@ import (
 )
 
 const (
-	// missTimeout is how long a filter waits for its sources once another neighbor is known to hold a block.
-	missTimeout = 8 * time.Millisecond
 	// trialBlockCount is the number of blocks after which a filter of row 0 returns to one source.
 	trialBlockCount = 16
-	// Loaded orderers deliver further apart than missTimeout. A filter affords one added source in blocksPerAddedSource
+	// Loaded orderers deliver further apart than stream.ComputeMissTimeout. A filter affords one added source in blocksPerAddedSource
 	// blocks, after a burst of freeSourceCount. Each further one doubles the timeout, up to maxTimeoutDoublings times.
 	blocksPerAddedSource = 8 * trialBlockCount
 	freeSourceCount      = 2
@@ -50,6 +48,8 @@ type candidate struct {
 	// missedHeight is that of its last unusable delivery, and timedHeight was that when missTimer started.
 	missedHeight, timedHeight uint64
 	missTimer                 node.Timer
+	// missTimeout suits the size of its last delivery.
+	missTimeout time.Duration
 }
 
 func newSourceSelector(f *Filter, collection ledger.CollectionID, getNextHeight func() uint64, requestRepeat func(ledger.NodeID)) *sourceSelector {
@@ -73,8 +73,9 @@ func (s *sourceSelector) isSource(neighbor ledger.NodeID) bool {
 
 // noteDelivery counts which source is first. A height past the next one is unverifiable, and does not count.
 // A small block needs no source, but one that lags behind the others is still replaced, since it streams late too.
-func (s *sourceSelector) noteDelivery(from ledger.NodeID, height uint64) {
-	switch c := s.candidates[from.Index()]; {
+func (s *sourceSelector) noteDelivery(from ledger.NodeID, height uint64, missTimeout time.Duration) {
+	c := s.candidates[from.Index()]
+	switch c.missTimeout = missTimeout; {
 	case height <= s.scoredHeight || height > s.getNextHeight():
 	case c.isSource:
 		s.scoredHeight = height
@@ -113,9 +114,9 @@ func (s *sourceSelector) noteMiss(from ledger.NodeID, height uint64) {
 
 func (s *sourceSelector) getMissTimeout(c *candidate) time.Duration {
 	if c.isSource {
-		return missTimeout
+		return c.missTimeout
 	}
-	return missTimeout << max(s.debtBlocks/blocksPerAddedSource+1-freeSourceCount, 0)
+	return c.missTimeout << max(s.debtBlocks/blocksPerAddedSource+1-freeSourceCount, 0)
 }
 
 func (s *sourceSelector) handleMissTimeout(c *candidate) {

@@ -8,6 +8,9 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
+// missTimeout is that of stream.ComputeMissTimeout for a small block.
+const missTimeout = 8 * time.Millisecond
+
 // Each orderer gets each block, and with it the batch, up to 18 ms late. No source is better than another.
 func TestUnevenOrderersCostFewExtraCopies(t *testing.T) {
 	const blockCount = 800

@@ -81,7 +81,7 @@ func buildStreamedBatch(log *collectionLog, origin ledger.NodeID, batch []byte) 
 	return &wire.Message{Collection: uint64(log.id), Body: &wire.Message_StreamedBatch{StreamedBatch: streamed}}
 }
 
-func TestRowZeroGetsOneCopyOfEachLargeBatch(t *testing.T) {
+func TestEachRowGetsOneCopyOfEachLargeBatch(t *testing.T) {
 	const blockCount = 20
 	w := newPacedWorldWithBatches(t, blockCount, largeBatchBytes, nil)
 	counts := w.countBatchCopies()
@@ -90,7 +90,7 @@ func TestRowZeroGetsOneCopyOfEachLargeBatch(t *testing.T) {
 	}
 	w.requireCompletion(noTimeoutBound)
 	w.requireQuiescence()
-	for depth, copyCount := range []int{0, 1, 2, 2} {
+	for depth, copyCount := range []int{0, 1, 1, 1} {
 		for _, id := range w.directory.ListTier(testCluster, depth) {
 			if expected := (batchCounts{streamed: copyCount * blockCount}); counts[id] != expected {
 				t.Errorf("%s got %+v, expected %+v", id, counts[id], expected)
@@ -204,9 +204,11 @@ func TestFloodingOriginFillsOnlyItsOwnQuota(t *testing.T) {
 	const blockCount, floodBatchBytes = 20, 16 << 10
 	w := newPacedWorld(t, blockCount, nil)
 	target, floodedBytes := testCluster.Filter(0, 0), 0
+	// receiver gets its large batches from target.
+	receiver := testCluster.Filter(1, int(w.logs[0].id%2))
 	counts := w.countBatchCopies()
 	w.observeSends(func(from, to ledger.NodeID, message *wire.Message) {
-		if from == target && to == testCluster.Filter(1, 0) && len(message.GetStreamedBatch().GetBatch()) == floodBatchBytes {
+		if from == target && to == receiver && len(message.GetStreamedBatch().GetBatch()) == floodBatchBytes {
 			floodedBytes += floodBatchBytes
 		}
 	})
@@ -222,7 +224,7 @@ func TestFloodingOriginFillsOnlyItsOwnQuota(t *testing.T) {
 	if limit := int(w.directory.CheckpointBytes/8) + floodBatchBytes; floodedBytes == 0 || floodedBytes > limit {
 		t.Errorf("the filter passed on %d bytes of the flood, expected 1 to %d", floodedBytes, limit)
 	}
-	if count := counts[testCluster.Filter(1, 0)]; count.delivered > 0 {
+	if count := counts[receiver]; count.delivered > 0 {
 		t.Errorf("the flood displaced %d of another origin's batches from the stream", count.delivered)
 	}
 }
