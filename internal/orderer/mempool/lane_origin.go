@@ -91,8 +91,10 @@ func (m *member) relayBatches(added []*ledger.Batch, received offer) {
 }
 
 // selectsLane is the choice of the route for a new batch of this origin. Every voter needs a cross-shard body, so the seats are its lane.
-func (m *member) selectsLane(batch *ledger.Batch) bool {
-	return m.Directory.ShardCount > 1 && m.log.GetDelivered().HasLanes() && (m.isLarge(&batch.BatchSummary) || m.router.IsBusy())
+// A sudden load shows in the origin's unordered batches long before delivered blocks make the collection busy.
+func (o *outbox) selectsLane(batch *ledger.Batch) bool {
+	hasBacklog := o.usage.byteCount*(len(o.log.GetCommittee().Voters)-1) > maxUnorderedTrafficBytes
+	return o.Directory.ShardCount > 1 && o.log.GetDelivered().HasLanes() && (o.isLarge(&batch.BatchSummary) || o.router.IsBusy() || hasBacklog)
 }
 
 // IsBusy reports whether small batches travel in their lane too.

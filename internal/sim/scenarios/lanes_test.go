@@ -457,3 +457,25 @@ func TestBusyOriginsCloseOneBatchPerBlock(t *testing.T) {
 		s.requireTrue(median < period/2+20*time.Millisecond, "the median latency is %v, with a period of %v", median, period)
 	}, "a+b")
 }
+
+// No block is delivered while the leader pauses, so the collection cannot become busy.
+func TestOriginWithBacklogUsesItsLane(t *testing.T) {
+	runLaneScenario(t, func(s *scenario, collection *ledger.Collection) {
+		s.startNodes()
+		leader := s.getLeader(collection, 1)
+		s.AvoidedOrderers = []ledger.NodeID{leader}
+		leaderBytes := 0
+		laneCount := s.countMessages(func(_, to ledger.NodeID, message *wire.Message) bool {
+			if batches := message.GetBatches(); to == leader && !batches.GetInLane() {
+				leaderBytes += batches.SizeVT()
+			}
+			return message.GetBatches().GetInLane()
+		})
+		s.GetNode(leader).Host.Pause()
+		transactions := s.runOpenLoad(collection, 5000, 100*time.Millisecond)
+		maxBytes := s.Parameters.OrdererCount() * 10 << 10
+		s.requireTrue(*laneCount > 0 && leaderBytes < maxBytes, "%d messages in a lane, and %d bytes for the leader, expected under %d", *laneCount, leaderBytes, maxBytes)
+		s.GetNode(leader).Host.Resume()
+		s.awaitMaxLatency(transactions)
+	}, "a+b+c+d")
+}
