@@ -61,17 +61,17 @@ const outboxPutCount = 16 * 32
 
 // These scenarios run under one seed and in sequence, because each keeps over 1 GiB on its simulated disks and links.
 
-// A firewall latency of 100 ms sets the longest block interval, at which full blocks would hold 120 puts per second.
+// A firewall latency of 140 ms sets a long block interval, at which full blocks would hold at most 120 puts per second.
 func TestBurstOfLargeValuesIsNotLimitedByBlockInterval(t *testing.T) {
 	require.SkipIfShort(t)
 	runSeed(t, 0, newSpeedTopology(4, "a"), func(s *scenario) {
 		collection := s.FindCollection("a")
 		s.startOnVirtualMachines()
-		s.delayLinks(90*time.Millisecond, func(_, to ledger.NodeID) bool { return to.Role() == ledger.RoleExecutor })
-		// The exchanges of this load can queue for over a second, which must not count as the latency of the puts.
-		for _, transaction := range s.runDenseLoad(collection, 6*time.Second) {
-			s.awaitReceipt(transaction)
-		}
+		s.delayLinks(130*time.Millisecond, func(from, to ledger.NodeID) bool {
+			return from.Role() == ledger.RoleFilter && to.Role() == ledger.RoleExecutor
+		})
+		s.runDenseLoad(collection, 6*time.Second)
+		s.requireTrue(s.getTip(collection).PeriodMs >= 32, "the leader's period is only %d ms", s.getTip(collection).PeriodMs)
 		load := s.newLargeValueLoad(collection)
 		load.sendPuts(outboxPutCount, 4000)
 		s.runFor(500 * time.Millisecond)
