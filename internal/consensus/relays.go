@@ -15,14 +15,21 @@ const (
 	maxBypassPeriod = 30 * time.Second
 )
 
-// From minRelayedInterval between its blocks, a committee of two members is short of CPU time, and
-// socket writes matter more than one hop per vote. See journal/block-cost.md.
-const minRelayedInterval = 32 * time.Millisecond
+// For a committee of two members, socket writes matter more than one hop per vote from either of these. See journal/orderer-writes.md.
+const (
+	// minRelayedInterval is the block interval of a collection with about 7 small blocks per second.
+	minRelayedInterval = 8500 * time.Microsecond
+	// minRelayedLatency is a time from a vote to its commit that only distant or overloaded members need.
+	minRelayedLatency = 16 * time.Millisecond
+)
 
 // usesRelays need not agree among the voters. A direct vote reaches the relays too, and a relay
 // that has counted any other vote sends the certificate to its cluster.
 func (r *Replica) usesRelays() bool {
-	return r.committee.IsLarge() || r.committee.countSeats() == 2 && r.GetBlockInterval != nil && r.GetBlockInterval() >= minRelayedInterval
+	if r.committee.countSeats() != 2 || r.committee.IsLarge() || r.GetBlockInterval == nil {
+		return r.committee.IsLarge()
+	}
+	return r.GetBlockInterval() >= minRelayedInterval || r.voting.commitLatency.GetSmoothed() >= minRelayedLatency
 }
 
 // listVoteCollectors returns the other voters that get a relayed vote. Only the relays of a large committee forward votes to each other.

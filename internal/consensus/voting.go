@@ -17,6 +17,8 @@ type votingState struct {
 	// directVoters are the voters that have bypassed their current relay.
 	directVoters VoterSet
 	bypass       bypassState
+	// commitLatency runs from a notarize vote to the commit of its block, if no other vote lies between.
+	commitLatency timing.LatencyEstimator
 
 	lastFinalizeRound  Round
 	notarize, finalize openVote
@@ -157,6 +159,10 @@ func (r *Replica) closeNotarizeVote(notarized Round) {
 
 // closeFinalizeVotes runs after a commit. A later vote gets a new timeout.
 func (r *Replica) closeFinalizeVotes() {
+	if last := &r.voting.notarize; last.ballot.Round == getHeaderRound(r.committed) {
+		// The limit keeps one stall from selecting the relays.
+		r.voting.commitLatency.AddSample(min(max(r.env.Now().Sub(last.sentAt), 0), 2*minRelayedLatency))
+	}
 	vote := &r.voting.finalize
 	if vote.signature != nil && vote.ballot.IsAfter(getHeaderRound(r.committed)) {
 		vote.timeoutCount = 0

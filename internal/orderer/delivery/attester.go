@@ -17,8 +17,11 @@ const (
 	maxAttestationsPerStep = 32
 	// signatureCostBytes is charged to the throttle for each attestation.
 	signatureCostBytes = 8 << 10
-	// From maxDirectInterval between the blocks of a shared collection, socket writes matter more than one hop.
+	// Socket writes matter more than one hop from maxDirectInterval between the blocks of a shared collection, and
+	// once recentBlockCount of them lie within minDirectSpan. Every voter derives the same span from the timestamps.
 	maxDirectInterval = 16 * time.Millisecond
+	recentBlockCount  = 4
+	minDirectSpan     = 500 * time.Millisecond
 )
 
 // backupPeriod is how long after its request a follower gets the attestations of its backup voters.
@@ -37,6 +40,8 @@ type attester struct {
 	attestedHeight uint64
 	// directHeights holds the undelivered heights for which isDirect held.
 	directHeights map[uint64]bool
+	// recentTimestampsNs holds those of the last attested blocks, by height modulo recentBlockCount.
+	recentTimestampsNs [recentBlockCount]int64
 	// standbyHeight is the last block that this orderer attests as a follower.
 	standbyHeight uint64
 	// received includes this orderer's own signatures.
@@ -111,6 +116,7 @@ func (a *attester) attestThrough(height uint64) {
 	if height > a.log.GetDelivered().Height && a.isDirect(height) {
 		a.directHeights[height] = true
 	}
+	a.recentTimestampsNs[height%recentBlockCount] = a.log.GetHeader(height).TimestampNs
 	a.signAndSend(firstHeight, maxAttestationsAhead, a.listReceivers(height)...)
 	a.deliverAttested()
 	a.reportSlowVoters()
@@ -137,7 +143,8 @@ func (a *attester) isDirect(height uint64) bool {
 		// The relay commits one hop before its peers, so its attestation completes theirs without a wait.
 		return false
 	default:
-		return max(a.log.GetBlockInterval(), a.log.GetBudgetInterval()) < maxDirectInterval && a.log.IsAwaited(height)
+		span := time.Duration(a.log.GetHeader(height).TimestampNs - a.recentTimestampsNs[height%recentBlockCount])
+		return span >= minDirectSpan && max(a.log.GetBlockInterval(), a.log.GetBudgetInterval()) < maxDirectInterval && a.log.IsAwaited(height)
 	}
 }
 

@@ -81,7 +81,7 @@ func startCompany(t *testing.T) *testCompany {
 func (c *testCompany) commitBlock() {
 	parent := c.headers[len(c.headers)-1]
 	sections, _ := c.directory.SummarizeSections(nil, ledger.CurrentFormat.GetRules())
-	c.headers = append(c.headers, c.directory.NewHeader(parent, &wire.Header{Term: 1, TimestampNs: parent.TimestampNs + 1, Sections: sections}))
+	c.headers = append(c.headers, c.directory.NewHeader(parent, &wire.Header{Term: 1, TimestampNs: parent.TimestampNs + int64(time.Second), Sections: sections}))
 	for _, o := range c.orderers {
 		if o.isVoter {
 			o.committedHeight++
