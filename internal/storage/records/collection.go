@@ -64,6 +64,8 @@ type collection struct {
 	writeMutex sync.Mutex
 	// isWritable is true once prepareWrites has removed what a crash left behind.
 	isWritable bool
+	// hasUnlistedTables is set if the directory had an index table outside the manifest when the collection was opened.
+	hasUnlistedTables bool
 	// writeError is permanent, since a failed append leaves the end of a log unknown.
 	writeError error
 	// segmentSnapshotHeight is that of the last installed snapshot for which this process has started a segment.
@@ -192,7 +194,7 @@ func (c *collection) prepareWrites() error {
 		c.isWritable = true
 		// The bundle log keeps its torn end, which nothing points to. The sync keeps its offsets ascending.
 		validEnd := c.view.Load().memtables[0].logEnd
-		c.writeError = errors.Join(c.bundles.syncEnd(), c.log.truncateTo(validEnd), c.removeTablesExcept(c.view.Load().runs))
+		c.writeError = errors.Join(c.bundles.syncEnd(), c.log.truncateTo(validEnd), c.removeUnlistedTables())
 	}
 	return c.writeError
 }

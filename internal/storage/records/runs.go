@@ -54,8 +54,14 @@ func (c *collection) loadManifest() (runs []*run, err error) {
 	if mayExposeReplacedVersions(manifest) {
 		return nil, c.discardIndex()
 	}
+	tableNames, err := c.directory.List(string(c.indexSeries))
+	if err != nil {
+		return nil, err
+	}
+	unlistedCount := len(tableNames)
 	for _, listed := range manifest.Runs {
 		opened := &run{IndexRun: listed}
+		unlistedCount -= len(listed.TableNumbers)
 		for _, number := range listed.TableNumbers {
 			t, err := c.store.openTable(c.indexSeries.formatName(number))
 			if err != nil {
@@ -65,8 +71,16 @@ func (c *collection) loadManifest() (runs []*run, err error) {
 		}
 		runs = append(runs, opened)
 	}
-	c.indexedProgress = manifest.Progress
+	c.indexedProgress, c.hasUnlistedTables = manifest.Progress, unlistedCount > 0
 	return runs, nil
+}
+
+// removeUnlistedTables usually lists no directory, whose size grows with the number of collections.
+func (c *collection) removeUnlistedTables() error {
+	if !c.hasUnlistedTables {
+		return nil
+	}
+	return c.removeTablesExcept(c.view.Load().runs)
 }
 
 func (c *collection) removeTablesExcept(runs []*run) error {
