@@ -27,6 +27,7 @@ var (
 	slowNodes     = flag.String("slow", "^$", "a regular expression for the nodes that lose -slow-share of their time")
 	slowShare     = flag.Float64("slow-share", 0.5, "the share of the time that a slow node is stalled")
 	stalledShare  = flag.Float64("stalled-share", 0.15, "the mean share of the time that any other node is stalled")
+	siteRoundTrip = flag.Duration("site-round-trip", 0, "the further round trip between three sites, to which the companies belong in turn")
 	detailedNodes = flag.String("detail", "^$", "a regular expression for the nodes that get a line of their own")
 	format        = flag.Uint("format", 0, "the format in which the collections start (default: the current one)")
 	isLogging     = flag.Bool("log", false, "print the nodes' logs, and each commit and receipt")

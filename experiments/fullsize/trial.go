@@ -72,6 +72,9 @@ func startTrial(load *workload.Workload) (*trial, error) {
 		return nil, err
 	}
 	suite.network = w.Network
+	if *siteRoundTrip > 0 {
+		t.separateSites()
+	}
 	for _, n := range w.Nodes {
 		t.startMachine(n, slowPattern.MatchString(getName(n)))
 	}
@@ -82,6 +85,19 @@ func startTrial(load *workload.Workload) (*trial, error) {
 		return t.isObserved[n.ID.Cluster().Company-1] || detailPattern.MatchString(getName(n))
 	}), detailPattern)
 	return t, nil
+}
+
+func (t *trial) separateSites() {
+	const siteCount = 3
+	distant := simnet.Conditions{MinDelay: linkConditions.MinDelay + *siteRoundTrip/2, MaxDelay: linkConditions.MaxDelay + *siteRoundTrip/2}
+	orderers := t.ListNodes(func(n *sim.Node) bool { return n.ID.Role() == ledger.RoleOrderer })
+	for _, from := range orderers {
+		for _, to := range orderers {
+			if from.ID.Cluster().Company%siteCount != to.ID.Cluster().Company%siteCount {
+				t.Network.SetConditions(from.Host, to.Host, distant)
+			}
+		}
+	}
 }
 
 func getName(n *sim.Node) string { return n.Directory.FormatNodeName(n.ID) }

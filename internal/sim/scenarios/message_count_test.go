@@ -52,3 +52,29 @@ func TestLeaderSubscribesToAnnouncementsOnlyForFrequentReads(t *testing.T) {
 			"%+v: %d requests and %d announcements", each, *requestCount, *announcementCount)
 	}
 }
+
+func TestTwoMembersUseRelaysOnlyIfBusyOrDistant(t *testing.T) {
+	const directVoteCount, relayedVoteCount, blockCount = 112, 40, 20
+	for name, each := range map[string]struct {
+		blockInterval, siteDelay time.Duration
+		expectedCount            int
+	}{
+		"idle": {time.Second, 0, directVoteCount}, "busy": {50 * time.Millisecond, 0, relayedVoteCount},
+		"distant": {time.Second, 20 * time.Millisecond, relayedVoteCount},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newScenario(t, 0, newSpeedTopology(1, "a+b"))
+			s.Network.DefaultConditions, s.Network.MaxJobDelay = simnet.Conditions{MinDelay: time.Millisecond}, 0
+			s.startNodes()
+			s.delayLinks(each.siteDelay, func(from, to ledger.NodeID) bool { return from.Cluster() != to.Cluster() })
+			voteCount := s.countMessages(func(_, _ ledger.NodeID, message *wire.Message) bool { return message.GetVotes() != nil })
+			for range blockCount {
+				*voteCount = 0
+				s.submitAdd(1, s.Collections[0], 0)
+				s.runFor(each.blockInterval)
+			}
+			s.requireTrue(*voteCount == each.expectedCount, "the last block took %d votes, expected %d", *voteCount, each.expectedCount)
+		})
+	}
+}
