@@ -29,8 +29,23 @@ Its latencies compare versions only, and differences of 2 ms are noise.
 | Announcements per read | 2,424; 1.05 | 1,184; 1,347 | 81 / 154 | 72 / 132 |
 | Streamed batches share any write, and followers leave a slow voter | 2,363; 1.03 | 1,043; 1,109 | 78 / 147 | 70 / 138 |
 | Acknowledgements every 250 ms, with the gossip and the broadcasts | 2,326; 1.02 | 1,036; 1,105 | 76 / 147 | 69 / 132 |
+| Two members use relays from 7 blocks per second, or from a commit latency of 16 ms. Its baseline, with newer pacing, had 2,298; 1.01 and 78 / 147 | 1,999; 0.92 | 1,027; 1,093 | 77 / 145 | 72 / 131 |
 
-Announcements per read cost such a read a round trip: its median rose from 63 to 69 ms in that row, and was 64 in the last.
+Announcements per read cost such a read a round trip: its median rose from 63 to 69 ms in that row, and was 64 in the last two.
+
+## Relays for two members
+
+Relays cost a block two more hops within a cluster, and save 72 of its 112 votes. They pay when the machines are busy, but a voter must not use its cluster's load: the
+partner would see the route change with a rival's activity. The collection's own block rate and its own commit latency are known to both members. A lone transaction between near members keeps the direct route.
+
+The route of attestations follows the timestamps of the last four blocks instead. Voters that disagree about it cost a follower 10 ms, and they would disagree near any threshold of a local estimate.
+
+The model also ran `national-network-45` at 12,000 tx/s, with 70 ms between three sites and two cores for every orderer. Figures are those of the first hub, from one run each of 3 s.
+
+| Two members use relays | Orderer: writes/s; cores | Private, p50 / p99 ms | Shared |
+|---|---|---|---|
+| From an interval of 32 ms | 3,917; 1.69 | 114 / 179 | 226 / 451 |
+| By the new rule | 2,777; 1.35 | 69 / 108 | 194 / 301 |
 
 ## Not built
 
@@ -39,3 +54,4 @@ Announcements per read cost such a read a round trip: its median rose from 63 to
 | Only voters announce, and followers report at fixed times | 150 fewer writes | A shard that has stopped getting the dependency within the last period would get a read, and stall. The guarantees exclude that |
 | Voters relay their shards' announcements | 150 fewer | They are unsigned. A faulty voter and a faulty follower spoil two of four paths, so the leader would need three, and wait for any stalled pair |
 | A finalization delivers a shared block | 8 fewer per block | A company could not prove the commit after a power loss without its partners, and filters would verify 6 to 18 signatures |
+| Spending the gain on a private interval of at most 16 ms | Measured: 107 more writes, and 74 / 139 ms instead of 77 / 145 | The period then follows the notarizations, and the gain is near the noise |
