@@ -19,10 +19,13 @@ type continuation func(ctx context.Context, receipt *Receipt) (*Receipt, error)
 
 // continueAfter runs next, which may be nil, if a transaction applied. After an unknown outcome, Resolve runs it.
 func (next continuation) continueAfter(ctx context.Context, receipt *Receipt, err error) (*Receipt, error) {
+	if next == nil {
+		return receipt, err
+	}
 	if unknown, isUnknown := errors.AsType[*UnknownError](err); isUnknown {
 		unknown.next = next
 	}
-	if err != nil || next == nil || receipt.Status != StatusApplied {
+	if err != nil || receipt.Status != StatusApplied {
 		return receipt, err
 	}
 	return next(ctx, receipt)

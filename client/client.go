@@ -232,7 +232,9 @@ func (c *Client) Submit(ctx context.Context, transaction Transaction) (*Receipt,
 	if err := pending.runChecks(c.listPositionChecks(pending.target, transaction.Operations)); err != nil {
 		return nil, err
 	}
-	return pending.waitForResult()
+	next := pending.buildFilePurge()
+	receipt, err := pending.waitForResult()
+	return next.continueAfter(ctx, receipt, err)
 }
 
 // SubmitAsync is Submit without waiting. It does not retain transaction, and calls
@@ -262,7 +264,7 @@ func (c *Client) startAsync(ctx context.Context, transaction Transaction, done f
 		done(Result{Err: &NotSentError{Cause: err}})
 		return
 	}
-	pending.done = done
+	pending.done = pending.buildFilePurge().wrapDone(ctx, c, done)
 	pending.startAfterChecks(c.listPositionChecks(pending.target, transaction.Operations))
 }
 

@@ -48,7 +48,9 @@ func Delete(key string) Operation { return Operation{kind: kindDelete, key: key}
 // Purge is Delete that also erases every earlier version of key. Queries stop returning
 // those at once, and the nodes delete them once the retention has passed. It needs the role purger and the members' approval.
 // A protected key must be under its contract's PURGEABLE_PREFIXES. No later operation of the transaction may write key.
-// For a file, use attachment.Purge, which also erases its chunks.
+//
+// If key is that of a file of package attachment, the client then also purges its chunks; see Receipt.FilesPurgedAt.
+// That takes a query of every shard. If it fails, the error is an *UnknownError, although the transaction has applied.
 func Purge(key string) Operation { return Operation{kind: kindPurge, key: key} }
 
 // Add adds amount to the decimal 64-bit integer under key, which is zero if

@@ -188,6 +188,8 @@ type Receipt struct {
 	Events []Event
 	// MissCount is how many attempts of this submission lacked a discovered key. A discovery function lowers it with spare keys.
 	MissCount int
+	// FilesPurgedAt is the last position at which this submission has purged the chunks of a file, or zero.
+	FilesPurgedAt uint64
 
 	// reply is nil, and idempotencyKey may be set, if the receipt stems from an outcome query.
 	reply          *submission.Receipt

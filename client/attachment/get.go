@@ -9,17 +9,18 @@ import (
 	"io"
 
 	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/internal/filelayout"
 )
 
-// maxPendingQueries suits a shard's budget of three chunks in a block. Further queries are mostly repeated. See journal/bulk-data.md.
-const maxPendingQueries = 4
+// maxPendingQueries suits a shard's budget of eight chunks in a block. Further queries are mostly repeated. See journal/bulk-data.md.
+const maxPendingQueries = 16
 
 // File is one version of a file. A later Put or Delete does not affect it.
 type File struct {
 	Info
 	client    *client.Client
 	selection client.Query
-	upload    upload
+	upload    filelayout.Upload
 }
 
 // Open reads the manifest under key. It uses the Collection, Via, At and PageTimeout of selection.
@@ -39,8 +40,8 @@ func Open(ctx context.Context, c *client.Client, selection client.Query, key str
 	if json.Unmarshal(record.Data, &decoded) != nil || decoded.Format != manifestFormat {
 		return nil, fmt.Errorf("%w at %s:%d: it is that of an ordinary record", ErrNotFound, selection.Collection, snapshot.Position)
 	}
-	u := upload{key, decoded.UploadID}
-	if digest, err := hex.DecodeString(decoded.Digest); err != nil || len(digest) != sha256.Size || decoded.Size < 0 || decoded.Size > MaxBytes || len(u.id) > maxUploadIDBytes {
+	u := filelayout.Upload{FileKey: key, ID: decoded.UploadID}
+	if digest, err := hex.DecodeString(decoded.Digest); err != nil || len(digest) != sha256.Size || decoded.Size < 0 || decoded.Size > MaxBytes || len(u.ID) > filelayout.MaxUploadIDBytes {
 		return nil, fmt.Errorf("%w: the manifest is malformed", ErrDamaged)
 	}
 	decoded.Position, selection.At = record.Position, &snapshot.Position
@@ -96,7 +97,7 @@ func (f *File) WriteContent(ctx context.Context, output io.Writer) error {
 func (f *File) startQuery(ctx context.Context, index int) chan chunkResult {
 	result := make(chan chunkResult, 1)
 	go func() {
-		if snapshot, err := f.client.GetAt(ctx, f.selection, f.upload.formatChunkKey(index)); err != nil {
+		if snapshot, err := f.client.GetAt(ctx, f.selection, f.upload.FormatChunkKey(index)); err != nil {
 			result <- chunkResult{err: err}
 		} else {
 			result <- chunkResult{chunk: snapshot.Values[0]}

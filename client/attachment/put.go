@@ -18,6 +18,7 @@ import (
 
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/clientbatch"
+	"pinegate.example/cordon/internal/filelayout"
 )
 
 // abortTimeout bounds the removal of a failed upload's chunks. The next Put or Delete removes what remains.
@@ -53,7 +54,7 @@ func Put(ctx context.Context, c *client.Client, options Options, content io.Read
 	if err := checkKey(options.Key); err != nil {
 		return nil, err
 	}
-	w, u, digest := newWriter(c, options), upload{options.Key, rand.Text()}, sha256.New()
+	w, u, digest := newWriter(c, options), filelayout.Upload{FileKey: options.Key, ID: rand.Text()}, sha256.New()
 	chunks := &chunkReader{input: io.TeeReader(content, digest)}
 	first, err := chunks.readChunk()
 	if err != nil {
@@ -62,20 +63,20 @@ func Put(ctx context.Context, c *client.Client, options Options, content io.Read
 	var operations []client.Operation
 	var mayBeOpen bool
 	if len(first) == chunkBytes {
-		operations = append(operations, client.RequireEquals(u.formatStateKey(), openState.encode()))
+		operations = append(operations, client.RequireEquals(u.FormatStateKey(), filelayout.OpenState.Encode()))
 		mayBeOpen, err = w.putChunksOnce(ctx, u, first, chunks)
 	} else if len(first) > 0 {
-		operations = append(operations, client.Put(u.formatChunkKey(0), first))
+		operations = append(operations, client.Put(u.FormatChunkKey(0), first))
 	}
 	info, chunkCount := Info{Size: chunks.size, Digest: hex.EncodeToString(digest.Sum(nil))}, countChunks(chunks.size)
 	if err == nil {
-		encoded, _ := json.Marshal(manifest{manifestFormat, info, u.id}) // A manifest always has an encoding.
+		encoded, _ := json.Marshal(manifest{manifestFormat, info, u.ID}) // A manifest always has an encoding.
 		var receipt *client.Receipt
-		operations = append(operations, client.Put(u.formatStateKey(), uploadState{stageClosed, chunkCount}.encode()))
+		operations = append(operations, client.Put(u.FormatStateKey(), filelayout.State{Stage: filelayout.StageClosed, ChunkCount: chunkCount}.Encode()))
 		receipt, err = w.Submit(ctx, w.deriveIdempotencyKey(), slices.Insert(operations, 0, client.Put(options.Key, encoded))...)
 		if err == nil {
 			info.Position = receipt.ID.Position
-			_ = w.deleteUploads(ctx, info.Position, u.id) // The file is stored, and the next change deletes what remains.
+			_ = w.deleteUploads(ctx, info.Position, u.ID) // The file is stored, and the next change deletes what remains.
 			return &info, nil
 		}
 		// An abort would make a delayed copy of this transaction record a refusal under the idempotency key.
@@ -86,7 +87,7 @@ func Put(ctx context.Context, c *client.Client, options Options, content io.Read
 	if mayBeOpen {
 		abortContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
 		defer cancel()
-		_ = w.deleteUpload(abortContext, u, uploadState{stageOpen, min(chunkCount, maxChunkCount)})
+		_ = w.deleteUpload(abortContext, u, filelayout.State{Stage: filelayout.StageOpen, ChunkCount: min(chunkCount, filelayout.MaxChunkCount)})
 	}
 	switch {
 	case isRefusedWith(err, client.ReasonConditionFailed):
@@ -121,7 +122,7 @@ func (r *chunkReader) readChunk() ([]byte, error) {
 
 // putChunksOnce is putChunks, unless the idempotency key has an outcome. It then only reads chunks to their end,
 // since a purge may have erased that content. mayBeOpen is false if it has sent nothing.
-func (w writer) putChunksOnce(ctx context.Context, u upload, first []byte, chunks *chunkReader) (mayBeOpen bool, _ error) {
+func (w writer) putChunksOnce(ctx context.Context, u filelayout.Upload, first []byte, chunks *chunkReader) (mayBeOpen bool, _ error) {
 	hasOutcome, err := w.hasOutcome(ctx)
 	if err == nil && !hasOutcome {
 		return true, w.putChunks(ctx, u, first, chunks)
@@ -146,8 +147,8 @@ func (w writer) hasOutcome(ctx context.Context) (bool, error) {
 }
 
 // putChunks opens u, and stores first and the rest of chunks.
-func (w writer) putChunks(ctx context.Context, u upload, first []byte, chunks *chunkReader) (err error) {
-	if _, err := w.Submit(ctx, "", client.Put(u.formatStateKey(), openState.encode())); err != nil {
+func (w writer) putChunks(ctx context.Context, u filelayout.Upload, first []byte, chunks *chunkReader) (err error) {
+	if _, err := w.Submit(ctx, "", client.Put(u.FormatStateKey(), filelayout.OpenState.Encode())); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -155,7 +156,7 @@ func (w writer) putChunks(ctx context.Context, u upload, first []byte, chunks *c
 	for index, next := 0, first; len(next) > 0 && err == nil; index++ {
 		chunk := next
 		group.Go(func() error {
-			_, err := w.Submit(ctx, "", client.Put(u.formatChunkKey(index), chunk), client.RequireEquals(u.formatStateKey(), openState.encode()))
+			_, err := w.Submit(ctx, "", client.Put(u.FormatChunkKey(index), chunk), client.RequireEquals(u.FormatStateKey(), filelayout.OpenState.Encode()))
 			return err
 		})
 		if err = ctx.Err(); err != nil || len(chunk) < chunkBytes {

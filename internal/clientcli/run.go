@@ -142,7 +142,6 @@ func RunTransaction(ctx context.Context, stdout, stderr io.Writer, options Optio
 	if err != nil {
 		return err
 	}
-	commandContext := ctx
 	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
 	defer cancel()
 	var result client.Result
@@ -159,11 +158,6 @@ func RunTransaction(ctx context.Context, stdout, stderr io.Writer, options Optio
 		var deliveryErr error
 		outcome.Messages, deliveryErr = ledger.DeliverMessages(ctx, result.Receipt)
 		outcomeErr = explainMessages(result.Receipt, outcome.Messages, deliveryErr)
-	}
-	if outcome.Status == client.StatusApplied {
-		var purgeErr error
-		outcome.FilesPurgedAt, purgeErr = clientjson.PurgeFiles(commandContext, ledger, result.Receipt, operations, options.Timeout)
-		outcomeErr = errors.Join(outcomeErr, explainTransferError(purgeErr, transaction.IdempotencyKey))
 	}
 	switch {
 	case options.IsJSON:

@@ -34,7 +34,7 @@ func ConvertResult(result client.Result, idempotencyKey string) Outcome {
 		if IsOperationRefusal(receipt) {
 			outcome.OperationIndex = &receipt.OperationIndex
 		}
-		outcome.Values = convertValues(receipt.Values)
+		outcome.Values, outcome.FilesPurgedAt = convertValues(receipt.Values), receipt.FilesPurgedAt
 	} else {
 		outcome.Error = result.Err.Error()
 	}

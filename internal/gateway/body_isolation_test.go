@@ -133,7 +133,7 @@ func TestSlowTransfersBlockNoOtherUserOrCollection(t *testing.T) {
 		uploads.Go(func() { postLoad(t.Context(), "ana", "all", "&format=jsonl", body) })
 		require.Value(input.Write([]byte(" ")))
 	}
-	for group, isAdmitted := range map[transferGroup]bool{{"ana", "all"}: false, {"ben", "all"}: true, {"ana", "maker"}: true} {
+	for group, isAdmitted := range map[struct{ userName, collection string }]bool{{"ana", "all"}: false, {"ben", "all"}: true, {"ana", "maker"}: false} {
 		ctx, cancel := context.WithTimeout(t.Context(), map[bool]time.Duration{false: 50 * time.Millisecond, true: 20 * time.Second}[isAdmitted])
 		response := postLoad(ctx, group.userName, group.collection, "", nil)
 		if cancel(); strings.Contains(response.Body.String(), "format") != isAdmitted {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"pinegate.example/cordon/client"
-	"pinegate.example/cordon/internal/clientjson"
 	"pinegate.example/cordon/internal/pagebudget"
 )
 
@@ -31,8 +30,6 @@ type exchange struct {
 	body       []byte
 	// streamedBody replaces body for a transfer.
 	streamedBody *streamedBody
-	// decodedOperations is set for a transaction that may have purges.
-	decodedOperations []clientjson.Operation
 	// Each of these is nil until the request needs it. heldBytes covers the body and the result.
 	account              *pagebudget.Account
 	heldBytes, fetchSlot *pagebudget.Holder

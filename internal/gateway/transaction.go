@@ -31,7 +31,6 @@ func (e *exchange) postTransaction() error {
 	if err != nil {
 		return newProblem(codeInvalidRequest, "body: %v", err)
 	}
-	e.decodedOperations = decoded
 	return e.submitOperations(operations...)
 }
 
@@ -56,7 +55,6 @@ func (e *exchange) purgeRecord() error {
 	if err != nil {
 		return err
 	}
-	e.decodedOperations = []clientjson.Operation{{Name: "purge", Key: key}}
 	return e.submitOperations(client.Purge(key))
 }
 
@@ -80,9 +78,6 @@ func (e *exchange) submitOperations(operations ...client.Operation) (err error) 
 		}
 	}
 	if outcome.Status == client.StatusApplied {
-		if outcome.FilesPurgedAt, err = clientjson.PurgeFiles(e.ctx, e.ledger, result.Receipt, e.decodedOperations, e.timeout); err != nil {
-			return e.convertTransferError(err, true)
-		}
 		if failure := e.deliverMessages(result.Receipt, outcome); failure != nil {
 			failure.Outcome = outcome
 			return e.sendValues(failure.Status, "application/problem+json", e.metrics.countProblem(failure), &outcome.Values)

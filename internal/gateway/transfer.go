@@ -24,12 +24,9 @@ const (
 	loadsPath = collectionPath + "/loads"
 	// maxLoadBytes bounds the body of a load, which the gateway holds in a temporary file.
 	maxLoadBytes = 1 << 30
-	// A transfer can take hours and is never evicted, so one transferGroup gets only a part of the slots.
+	// A transfer can take hours and is never evicted, so one user gets only a part of the slots, in all collections together.
 	maxTransferCount, maxGroupTransferCount = 64, 32
 )
-
-// transferGroup is the pagebudget.Account.Group of a transfer's slot.
-type transferGroup struct{ userName, collection string }
 
 var loadParameters = []string{"key...", "prefix", "value", "format", "encoding", "header_line", "skip_lines...", "record_lines...", "check"}
 
@@ -42,9 +39,9 @@ func (e *exchange) runTransfer(route *route) error {
 	}
 	ctx, cancel := context.WithTimeout(e.ctx, e.timeout)
 	defer cancel()
-	slot := e.transferSlots.NewHolder(&pagebudget.Account{Group: transferGroup{e.user.Name, e.collection}, StartedAt: e.startedAt}, func() {})
+	slot := e.transferSlots.NewHolder(&pagebudget.Account{Group: e.user.Name, StartedAt: e.startedAt}, func() {})
 	if slot.Acquire(ctx, 1) != nil {
-		return newProblem(codeOverloaded, "the loads and file requests in progress have reached the limit of %d for this user and collection, or %d in all",
+		return newProblem(codeOverloaded, "the loads and file requests in progress have reached the limit of %d for this user, or %d in all",
 			maxGroupTransferCount, maxTransferCount)
 	}
 	defer slot.Release()

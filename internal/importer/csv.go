@@ -31,8 +31,9 @@ type csvReader struct {
 	// titleShapedLine is the line of the last record if it has as many cells as a title or starts an export, and otherwise 0.
 	titleShapedLine int
 	lastLine        int
-	hasRecord       bool
-	key, value      []byte
+	// hasTableRecord covers only the rows since the last header.
+	hasRecord, hasTableRecord bool
+	key, value                []byte
 }
 
 func (o Options) readCSV(text *textReader, selection lineSelection, report *skipReport, visit visitFunc) error {
@@ -124,7 +125,7 @@ func (r *csvReader) readRow(line int, row []byte) error {
 		if err := cmp.Or(r.checkNoFooter(), r.checkNoTitle(r.titleShapedLine)); err != nil {
 			return err
 		}
-		r.footer, r.keyShapes, r.repeatedTitleLine = newFooterDetector(r.table), keyShapeDetectors{}, 0
+		r.footer, r.keyShapes, r.repeatedTitleLine, r.hasTableRecord = newFooterDetector(r.table), keyShapeDetectors{}, 0, false
 	case r.titles[string(trimLine(row))]:
 		r.repeatedTitleLine = line
 	case r.parser.hasDittoMarks(row):
@@ -133,6 +134,8 @@ func (r *csvReader) readRow(line int, row []byte) error {
 	case r.resemblesHeader(cells, cellCount, !r.hasRecord), len(r.columns) == 1 && line <= maxHeaderLine && r.parseHeader(row, line, 0) != nil:
 		return fmt.Errorf("%w. If it is the header, pass --header-line %d, and if it starts another table, put that in its own file",
 			r.newAmbiguityError(lineRange{line, line}, "a header"), line)
+	case !r.hasTableRecord && r.fitsHeader(cells) && hasPlaceholderKey(cells, r.keyIndexes):
+		return r.newAmbiguityError(lineRange{line, line}, "the units of the columns")
 	default:
 		return cmp.Or(r.readRecord(line, row, cellCount), r.checkWidth(line))
 	}
@@ -147,7 +150,7 @@ func (r *csvReader) readRecord(line int, row []byte, cellCount int) error {
 		}
 		return err
 	}
-	if r.hasRecord, r.titleShapedLine = true, 0; slices.Contains(r.titleCellCounts, cellCount) || bytes.HasPrefix(row, byteOrderMark) {
+	if r.hasRecord, r.hasTableRecord, r.titleShapedLine = true, true, 0; slices.Contains(r.titleCellCounts, cellCount) || bytes.HasPrefix(row, byteOrderMark) {
 		r.titleShapedLine = line
 	}
 	r.footer.observeRow(line, r.parser.cells, cellCount)

@@ -64,3 +64,11 @@ func (d *keyShapeDetector) acceptRows() {
 		d.shapedRowCount = -1
 	}
 }
+
+// hasPlaceholderKey reports whether the key has only dashes and brackets, as in a row of units such as "-,kg,EUR".
+func hasPlaceholderKey(cells [][]byte, keyIndexes []int) bool {
+	isOther := func(character rune) bool {
+		return !unicode.In(character, unicode.Dash, unicode.Ps, unicode.Pe, unicode.Space)
+	}
+	return !slices.ContainsFunc(keyIndexes, func(index int) bool { return bytes.ContainsFunc(cells[index], isOther) })
+}

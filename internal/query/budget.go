@@ -43,9 +43,10 @@ type Budget struct{ remainingWork, remainingCount int }
 // NewBudget returns the budget of a block with queryCount queries.
 func NewBudget(queryCount int) *Budget { return &Budget{BlockWork, queryCount} }
 
-// AddSectionBytes enlarges a new budget, so that a feed can read more in one block than that block writes.
-func (b *Budget) AddSectionBytes(byteCount int) {
-	b.remainingWork = min(b.remainingWork+workPerSectionByte*byteCount, maxBlockWork)
+// AddSectionBytes enlarges a new budget, so that a feed can read more in one block than that block writes, and a client
+// the large records for which it has reserved, and so paid for, its results.
+func (b *Budget) AddSectionBytes(byteCount, reservedBytes int) {
+	b.remainingWork = min(max(b.remainingWork+workPerSectionByte*byteCount, reservedBytes), maxBlockWork)
 }
 
 // NewReserve returns the second budget that a block has from format 2. It gives each query minPageWork.

@@ -178,13 +178,22 @@ func (d *deployment) testDamagedFileIsDetected(t *testing.T) {
 	}
 }
 
+func newPurge(key string) client.Transaction {
+	return client.Transaction{Collection: collection, Operations: []client.Operation{client.Purge(key)}}
+}
+
 func (d *deployment) testPurgeErasesEveryUpload(t *testing.T) {
 	const key = "patient/17"
 	purger := harness.OpenClient(t, d.purgerPath)
 	for _, purge := range []func(){
 		func() { harness.RunCommand(t, "purge", collection, key, "--profile", d.purgerPath) },
 		func() {
-			require.Value(attachment.Purge(newContext(t), purger, attachment.Options{Collection: collection, Key: key}))
+			require.Value(purger.Submit(newContext(t), newPurge(key)))
+		},
+		func() {
+			results := make(chan client.Result, 1)
+			purger.SubmitAsync(newContext(t), newPurge(key), func(result client.Result) { results <- result })
+			require.NoError(t, (<-results).Err)
 		},
 	} {
 		replaced := require.Value(d.putFile(t, key, "", bytes.NewReader(drawContent(chunkBytes+1))))
@@ -220,7 +229,7 @@ func (d *deployment) testRepeatedPutStoresNoPurgedContent(t *testing.T) {
 	for _, size := range []int{10, chunkBytes + 10} {
 		key, content := fmt.Sprint("erased", size), drawContent(size)
 		require.Value(d.putFile(t, key, "upload", bytes.NewReader(content)))
-		purgePosition := require.Value(attachment.Purge(newContext(t), purger, attachment.Options{Collection: collection, Key: key}))
+		purgePosition := require.Value(purger.Submit(newContext(t), newPurge(key))).FilesPurgedAt
 		if _, err := d.putFile(t, key, "upload", bytes.NewReader(content)); !strings.Contains(fmt.Sprint(err), "idempotency_key_reused") {
 			t.Errorf("the repetition of %d bytes returned %v, expected a refusal", size, err)
 		}

@@ -53,7 +53,8 @@ func interleaveClients(height uint64, queries []*apply.Answer) []*apply.Answer {
 func (b *Builder) answerQueries(header *ledger.Header, queries []*apply.Answer) (err error) {
 	budget := query.NewBudget(len(queries))
 	if header.GetRules().ScalesQueryBudget {
-		budget.AddSectionBytes(int(header.Sections[b.Cluster.Shard].ByteCount) + int(header.Sections[len(header.Sections)-1].ByteCount))
+		own, cross := header.Sections[b.Cluster.Shard], header.Sections[len(header.Sections)-1]
+		budget.AddSectionBytes(int(own.ByteCount)+int(cross.ByteCount), int(own.ReservedBytes))
 	}
 	var reserve *query.Budget
 	if header.GetRules().InterleavesQueries && len(queries) > 1 {
