@@ -24,6 +24,6 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newDemoCommand(), newCheckCommand(), newCaptureCommand(), newEventsCommand(), newTraceCommand(), newHeartbeatCommand())
+	root.AddCommand(newDemoCommand(), newCheckCommand(), newCaptureCommand(), newEventsCommand(), newTraceCommand(), newVerifyCommand(), newHeartbeatCommand())
 	return root
 }

@@ -39,7 +39,7 @@ func TestOnlyThePublicSDKIsImported(t *testing.T) {
 		}
 		for _, spec := range file.Imports {
 			switch name, isCordon := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), "pinegate.example/cordon/"); {
-			case name == "client":
+			case name == "client" || strings.HasPrefix(name, "client/"):
 				sdkImportCount++
 			case name == "test/harness" && strings.HasSuffix(path, "_test.go"):
 			case isCordon && !strings.HasPrefix(name, "examples/vaccine/"):

@@ -78,10 +78,13 @@ func TestOverrideAndTraceWhileAQuorumOfPartnersIsOffline(t *testing.T) {
 	if !strings.Contains(trace, "(recalled)") || !strings.Contains(warnings, "warning: all did not answer") {
 		t.Errorf("the trace is %q with the warnings %q, expected the recall and a warning", trace, warnings)
 	}
-	requireNoError(t, pharmacist.DispensePack(ctx, released, "1-0", overrideReason))
-	requireRefusal(t, pharmacist.DispensePack(ctx, recalled, "2-0", overrideReason), "recalled")
+	if status, _, err := runVaccine("verify", recalled.GetPackID("2-0"), "--as", "maker", "--dir", s.directory); !strings.Contains(status, "in_stock") || !strings.Contains(status, "is recalled") {
+		t.Errorf("the verification is %q with the error %v, expected a pack in stock of a recalled lot", status, err)
+	}
+	requireNoError(t, pharmacist.DispensePack(ctx, released.GetPackID("1-0"), overrideReason))
+	requireRefusal(t, pharmacist.DispensePack(ctx, recalled.GetPackID("2-0"), overrideReason), "recalled")
 	harness.RunCommand(t, "contract", "call", "maker", "inventory", "dispense", "--profile", profilePath, "--allow-stale", "--timeout", "5m",
-		fmt.Sprintf(`{"lot": %q, "pack": %q, "override_reason": "test"}`, released.GetID(), released.GetPackID("1-1")))
+		fmt.Sprintf(`{"pack": %q, "override_reason": "test"}`, released.GetPackID("1-1")))
 }
 
 func TestEventUnderItsLegacyIDIsReadOnceAndRetracted(t *testing.T) {

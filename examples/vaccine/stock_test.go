@@ -55,7 +55,7 @@ func startSupplyChain(t *testing.T, makerCollection string) *testSupplyChain {
 
 // commissionCase makes and releases the lot lotNumber, and returns a case of all its packs, which is not packed yet.
 func (s *testSupplyChain) commissionCase(t *testing.T, lotNumber, packCount int) supplychain.Case {
-	lot := supplychain.Lot{GTIN: "09521234000174", Number: fmt.Sprint(lotNumber), MadeAt: time.Now(), CommissionedAt: time.Now()}
+	lot := supplychain.Lot{GTIN: "09521234000174", Number: fmt.Sprint(lotNumber), MadeAt: time.Now(), CommissionedAt: time.Now(), ExpiresOn: "2999-01-31"}
 	material := supplychain.Material{Supplier: "supplier-a", Order: "1", Lot: "urn:example:raw", Quantity: 1}
 	requireNoError(t, s.maker.MakeLot(t.Context(), lot, material))
 	var serials []string
@@ -104,9 +104,9 @@ func TestStepsConserveStock(t *testing.T) {
 	})
 
 	t.Run("the largest case that can be packed also ships", func(t *testing.T) {
-		shipment := s.commissionCase(t, 2, 81)
-		requireRefusal(t, s.maker.PackCase(ctx, shipment), "at most 80 packs")
-		shipment.Serials = shipment.Serials[:80]
+		shipment := s.commissionCase(t, 2, 501)
+		requireRefusal(t, s.maker.PackCase(ctx, shipment), "at most 500 packs")
+		shipment.Serials = shipment.Serials[:500]
 		requireNoError(t, s.maker.PackCase(ctx, shipment))
 		requireRejection(t, s.maker.ShipCase(ctx, shipment, ""), "no heartbeat")
 		requireNoError(t, s.maker.ShipCase(ctx, shipment, overrideReason))
@@ -118,8 +118,7 @@ func TestStepsConserveStock(t *testing.T) {
 		shipment := s.commissionCase(t, 4, 2)
 		requireNoError(t, s.maker.PackCase(ctx, shipment))
 		_, err := s.maker.Submit(ctx, client.Transaction{Collection: "maker", Operations: []client.Operation{client.Call("inventory", "ship", map[string]any{
-			"case": "https://id.gs1.org/00/" + shipment.SSCC, "lot": shipment.Lot.GetID(), "receiver": shipment.Receiver, "override_reason": overrideReason,
-			"packs": []string{shipment.Lot.GetPackID(shipment.Serials[0]), shipment.Lot.GetPackID(shipment.Serials[1])},
+			"case": "https://id.gs1.org/00/" + shipment.SSCC, "receiver": shipment.Receiver, "override_reason": overrideReason,
 		})}})
 		requireNoError(t, errors.Join(err, s.maker.ApproveContracts(ctx), s.distributor.ApproveContracts(ctx)))
 		requireRefusal(t, s.maker.CancelCase(ctx, shipment), "already sent to distributor-a")

@@ -3,12 +3,9 @@
 Calls execute in the collection's order, so concurrent reservations need no lock and no retry.
 """
 
-PROTECTED_PREFIXES = ["allocation/", "reservation/"]
+load("checks.star", "get_positive_integer")
 
-def get_doses(args):
-    if type(args["doses"]) != "int" or args["doses"] <= 0:
-        refuse("doses must be a positive integer")
-    return args["doses"]
+PROTECTED_PREFIXES = ["allocation/", "reservation/"]
 
 def offer_keys(args):
     return [write("allocation/" + args["allocation"])]
@@ -19,7 +16,7 @@ def offer(ctx, args):
         refuse("only the maker offers doses")
     if ctx.get(key) != None:
         refuse("the allocation already exists")
-    ctx.put_json(key, {"remaining": get_doses(args), "reserved": {}})
+    ctx.put_json(key, {"remaining": get_positive_integer(args, "doses"), "reserved": {}})
 
 def build_reservation_key(args):
     if type(args.get("reservation")) != "string" or not args["reservation"]:
@@ -31,7 +28,7 @@ def reserve_keys(args):
 
 def reserve(ctx, args):
     """Reserves once per company, allocation and reservation ID. A repetition succeeds and changes nothing."""
-    key, doses = "allocation/" + args["allocation"], get_doses(args)
+    key, doses = "allocation/" + args["allocation"], get_positive_integer(args, "doses")
     allocation = ctx.get_json(key)
     if not ctx.company.startswith("hospital-"):
         refuse("only hospitals reserve doses")

@@ -4,9 +4,11 @@ package contracts
 import (
 	"embed"
 	"strings"
+
+	"pinegate.example/cordon/client"
 )
 
-//go:embed allocation.star events.star inventory.star lots.star orders.star shipping.star
+//go:embed allocation.star checks.star events.star inventory.star lots.star orders.star shipping.star
 var sources embed.FS
 
 // ListNames returns the contracts of a collection of consortium.yaml.
@@ -25,5 +27,5 @@ func ListNames(collection string) []string {
 	}
 }
 
-// ReadSource returns the source of the contract name.
-func ReadSource(name string) ([]byte, error) { return sources.ReadFile(name + ".star") }
+// ReadSource returns the source of the contract name, with its libraries.
+func ReadSource(name string) ([]byte, error) { return client.ReadContractSource(sources, name+".star") }

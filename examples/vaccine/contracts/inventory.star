@@ -5,32 +5,79 @@ that can no longer ship. The rules read shared collections, whose other members 
 Each company adds a channel for each of its receivers.
 """
 
-PROTECTED_PREFIXES = ["pack/", "case/", "dispatch/", "made/", "used/", "override/pack/"]
-MAX_HEARTBEAT_AGE_SECONDS = 60
+load("checks.star", "check_lot", "get_lot_status", "get_positive_integer", "has_recent_heartbeat")
 
-# A shipment of n packs, with its events, takes about 3n of a transaction's 256 keys.
-MAX_PACKS_PER_CASE = 80
+PROTECTED_PREFIXES = ["pack/", "case/", "dispatch/", "made/", "used/", "expiry/", "stock/", "override/pack/"]
 
-def declare_packs(args):
-    return [write("pack/" + pack) for pack in args["packs"]]
+# A shipment of n packs, with its events, takes about 3n of a transaction's 2,048 keys.
+MAX_PACKS_PER_CASE = 500
+
+# A function that changes stock finds the packs, their lot and the sorted set of the stock by itself.
+STOCK_KEYS = [write_under("pack/"), write_under("stock/"), read_under("expiry/")]
+RECALL_KEYS = [read_under("lot/", "all"), read("heartbeat/time", "all")]
+
+def get_product(lot):
+    return lot.partition("/10/")[0]
+
+def open_stock(ctx, product):
+    """Returns the sorted set of the packs in stock, as (expiry, lot, pack). It lacks the lots of versions without an expiry."""
+    return ctx.sorted_set("stock/" + product)
+
+def set_status(ctx, lot, packs, status):
+    stock, expiry = open_stock(ctx, get_product(lot)), ctx.get("expiry/" + lot)
+    for pack in packs:
+        ctx.put_json("pack/" + pack, {"lot": lot, "status": status})
+        if expiry != None and status == "in_stock":
+            stock.add((expiry, lot, pack))
+        elif expiry != None:
+            stock.remove((expiry, lot, pack))
 
 def add_packs(ctx, lot, packs):
-    for pack in packs:
-        if ctx.get("pack/" + pack) != None:
-            refuse("a pack is already known")
-        ctx.put_json("pack/" + pack, {"lot": lot, "status": "in_stock"})
+    if any([ctx.get("pack/" + pack) != None for pack in packs]) or len({pack: 0 for pack in packs}) < len(packs):
+        refuse("a pack is already known")
+    set_status(ctx, lot, packs, "in_stock")
 
 def remove_packs(ctx, lot, packs, status):
-    for pack in packs:
-        if ctx.get_json("pack/" + pack) != {"lot": lot, "status": "in_stock"}:
-            refuse("a pack of that lot is not in stock")
-        ctx.put_json("pack/" + pack, {"lot": lot, "status": status})
+    if any([ctx.get_json("pack/" + pack) != {"lot": lot, "status": "in_stock"} for pack in packs]) or len({pack: 0 for pack in packs}) < len(packs):
+        refuse("a pack of that lot is not in stock")
+    set_status(ctx, lot, packs, status)
+
+def find_first_lot(ctx, product):
+    """Returns the expiry and the ID of the released, unexpired lot in stock that expires first, or None."""
+    stock = open_stock(ctx, product)
+    member = stock.first(ctx.timestamp[:10])
+    while member != None and get_lot_status(ctx, member[1]) != "released":
+        member = stock.first((member[0], member[1] + "\x00"))  # This skips the other packs of the lot.
+    return member and member[:2]
+
+def pick_keys(args):
+    return [read_under("stock/"), read_under("lot/", "all")]
+
+def pick(ctx, args):
+    """Returns up to args["count"] packs of the lot that must leave first."""
+    expiry, lot = find_first_lot(ctx, args["product"]) or refuse("no released lot is in stock")
+    packs = []
+    for _, _, pack in open_stock(ctx, args["product"]).range((expiry, lot), (expiry, lot + "\x00")):
+        packs.append(pack)
+        if len(packs) == get_positive_integer(args, "count"):
+            break
+    return {"lot": lot, "packs": packs}
+
+def verify_keys(args):
+    return [read("pack/" + args["pack"]), read_under("expiry/")] + RECALL_KEYS
+
+def verify(ctx, args):
+    pack = ctx.get_json("pack/" + args["pack"])
+    if pack == None:
+        return {}
+    lot = pack["lot"]
+    return pack | {"lot_status": get_lot_status(ctx, lot), "expiry": ctx.get("expiry/" + lot), "has_recent_heartbeat": has_recent_heartbeat(ctx)}
 
 def build_used_key(material):
     return "used/%s/%s" % (material["supplier"], material["order"])
 
 def make_lot_keys(args):
-    keys = [write("made/" + args["lot"])]
+    keys = [write("made/" + args["lot"]), write("expiry/" + args["lot"])]
     for material in args["materials"]:
         keys += [write(build_used_key(material)), read("order/" + material["order"], "maker+" + material["supplier"])]
     return keys
@@ -50,15 +97,16 @@ def make_lot(ctx, args):
         if order == None or "lot" not in order or order["lot"] != material["lot"]:
             refuse("%s has not delivered that raw material" % material["supplier"])
         used = ctx.get_json(build_used_key(material)) or 0
-        if type(material["quantity"]) != "int" or material["quantity"] <= 0:
-            refuse("quantity must be a positive integer")
-        if used + material["quantity"] > order["quantity"]:
+        if used + get_positive_integer(material, "quantity") > order["quantity"]:
             refuse("only %d units of %s remain" % (order["quantity"] - used, order["material"]))
         ctx.put_json(build_used_key(material), used + material["quantity"])
+    if [len(part) if part.isdigit() else 0 for part in str(args.get("expiry")).split("-")] != [4, 2, 2]:
+        refuse("expiry must be a date such as 2030-01-31")
+    ctx.put("expiry/" + args["lot"], args["expiry"])
     ctx.put_json("made/" + args["lot"], args["materials"])
 
 def commission_keys(args):
-    return [read("made/" + args["lot"])] + declare_packs(args)
+    return [read("made/" + args["lot"]), write("stock/" + get_product(args["lot"]))] + STOCK_KEYS
 
 def commission(ctx, args):
     if ctx.get("made/" + args["lot"]) == None:
@@ -66,14 +114,17 @@ def commission(ctx, args):
     add_packs(ctx, args["lot"], args["packs"])
 
 def pack_keys(args):
-    return [write("case/" + args["case"]), write("dispatch/" + args["case"])] + declare_packs(args)
+    return [write("case/" + args["case"]), write("dispatch/" + args["case"])] + STOCK_KEYS + RECALL_KEYS
 
 def pack(ctx, args):
     if ctx.get("case/" + args["case"]) != None:
         refuse("the case is already packed")
-    if len(args["packs"]) > MAX_PACKS_PER_CASE:
-        refuse("a case holds at most %d packs" % MAX_PACKS_PER_CASE)
+    if len(args["packs"]) < 1 or len(args["packs"]) > MAX_PACKS_PER_CASE:
+        refuse("a case holds at least one and at most %d packs" % MAX_PACKS_PER_CASE)
+    first = find_first_lot(ctx, get_product(args["lot"]))
     remove_packs(ctx, args["lot"], args["packs"], "packed")
+    if first != None and first[0] < (ctx.get("expiry/" + args["lot"]) or ""):
+        refuse("lot %s expires first, on %s" % (first[1], first[0]))
     ctx.put_json("case/" + args["case"], args["packs"])
     ctx.put_json("dispatch/" + args["case"], {})
 
@@ -87,30 +138,28 @@ def get_shipment(ctx, case, sender, receiver):
 def declare_case(args):
     return [read("case/" + args["case"]), write("dispatch/" + args["case"])]
 
-def check_packed_case(ctx, args):
-    """Requires that args describes a case that this company packed. Returns its dispatch record, which is empty while the case is here."""
-    packs, dispatch = ctx.get_json("case/" + args["case"]), ctx.get_json("dispatch/" + args["case"])
-    if packs == None:
+def get_packed_case(ctx, case):
+    """Returns the lot and the packs of a case that this company packed, and its dispatch record, which is empty while the case is here."""
+    packs, dispatch = ctx.get_json("case/" + case), ctx.get_json("dispatch/" + case)
+    if not packs:
         refuse("this company has not packed the case")
     if dispatch != None and dispatch.get("is_cancelled"):
         refuse("the case is cancelled")
     if dispatch == None or dispatch and "status" not in dispatch:
         refuse("a version of this contract without channels may have shipped the case")
-    if sorted(args["packs"]) != sorted(packs) or any([ctx.get_json("pack/" + pack)["lot"] != args["lot"] for pack in packs]):
-        refuse("the contents differ from the packed case")
-    return dispatch
+    return ctx.get_json("pack/" + packs[0])["lot"], packs, dispatch
 
 def ship_keys(args):
-    return declare_case(args) + [send(args["receiver"], args["case"])] + [read("pack/" + pack) for pack in args["packs"]]
+    return declare_case(args) + [send(args["receiver"], args["case"]), read_under("pack/"), read_under("expiry/")]
 
 def ship(ctx, args):
     """Sends a packed case to the receiver's contract shipping, unless it already has. Returns "sent", or "shipped" once that has accepted it."""
-    dispatch = check_packed_case(ctx, args)
+    lot, packs, dispatch = get_packed_case(ctx, args["case"])
     if not dispatch:
         dispatch = {"receiver": args["receiver"], "status": "sent"}
         ctx.put_json("dispatch/" + args["case"], dispatch)
-        case = {"case": args["case"], "lot": args["lot"], "packs": args["packs"], "client": ctx.client, "override_reason": args.get("override_reason")}
-        ctx.send(args["receiver"], args["case"], case)
+        case = {"case": args["case"], "lot": lot, "expiry": ctx.get("expiry/" + lot), "packs": packs}
+        ctx.send(args["receiver"], args["case"], case | {"client": ctx.client, "override_reason": args.get("override_reason")})
     if dispatch["receiver"] != args["receiver"]:
         refuse("the case is already %s to %s" % (dispatch["status"], dispatch["receiver"]))
     return dispatch["status"]
@@ -124,55 +173,33 @@ def settle_case(ctx, verdict):
 on_verdict(settle_case)
 
 def cancel_case_keys(args):
-    return declare_case(args) + declare_packs(args)
+    return declare_case(args) + STOCK_KEYS
 
 def cancel_case(ctx, args):
     """Returns the packs of an unshipped case to stock."""
-    dispatch = check_packed_case(ctx, args)
+    lot, packs, dispatch = get_packed_case(ctx, args["case"])
     if dispatch:
         refuse("the case is already %s to %s" % (dispatch["status"], dispatch["receiver"]))
-    for pack in args["packs"]:
-        ctx.put_json("pack/" + pack, {"lot": args["lot"], "status": "in_stock"})
+    set_status(ctx, lot, packs, "in_stock")
     ctx.put_json("dispatch/" + args["case"], {"is_cancelled": True})
 
 def unpack_keys(args):
-    return [read("shipment/" + args["case"], args["sender"] + "+" + args["receiver"])] + declare_packs(args)
+    return [read("shipment/" + args["case"], args["sender"] + "+" + args["receiver"]), write("stock/"), write_under("expiry/")] + STOCK_KEYS
 
 def unpack(ctx, args):
     shipment = get_shipment(ctx, args["case"], args["sender"], args["receiver"])
     if args["receiver"] != ctx.company or shipment == None or shipment["status"] != "received":
         refuse("this company has not received the case")
+    if ctx.get("expiry/" + shipment["lot"]) == None and shipment.get("expiry"):
+        ctx.put("expiry/" + shipment["lot"], shipment["expiry"])
     add_packs(ctx, shipment["lot"], shipment["packs"])
 
-def check_lot(ctx, args, override_key):
-    """Requires a released lot, and a recent view of the recalls or else a reason, which it records.
-
-    A contract cannot load another file, so shipping.star has a copy of this function.
-    """
-    status = ctx.get("lot/" + args["lot"], "all")
-    if status != "released":
-        refuse("the lot is " + (status or "not released"))
-    heartbeat_time = ctx.get_json("heartbeat/time", "all")
-    if heartbeat_time != None and abs(ctx.time - heartbeat_time) <= MAX_HEARTBEAT_AGE_SECONDS:
-        return
-    reason = args.get("override_reason")
-    if type(reason) != "string" or not reason.strip():
-        refuse(("a recall may be missing: the collection all has no heartbeat of the last %d s here. Check the connection " +
-                "and that 'vaccine heartbeat' runs, or confirm the lot with the maker and pass override_reason") % MAX_HEARTBEAT_AGE_SECONDS)
-    override = {"lot": args["lot"], "reason": reason, "client": ctx.client, "time": ctx.time, "heartbeat_time": heartbeat_time}
-    ctx.put_json(override_key, override)
-    ctx.emit("recall_check_overridden", override)
-
 def dispense_keys(args):
-    return [
-        write("pack/" + args["pack"]),
-        write("override/pack/" + args["pack"]),
-        read("lot/" + args["lot"], "all"),
-        read("heartbeat/time", "all"),
-    ]
+    return [write("pack/" + args["pack"]), write("override/pack/" + args["pack"])] + STOCK_KEYS + RECALL_KEYS
 
 def dispense(ctx, args):
     if "pharmacist" not in ctx.roles:
         refuse("only a pharmacist dispenses")
-    check_lot(ctx, args, "override/pack/" + args["pack"])
-    remove_packs(ctx, args["lot"], [args["pack"]], "dispensed")
+    lot = (ctx.get_json("pack/" + args["pack"]) or refuse("the pack is not in stock"))["lot"]
+    check_lot(ctx, lot, ctx.client, args.get("override_reason"), "override/pack/" + args["pack"])
+    remove_packs(ctx, lot, [args["pack"]], "dispensed")

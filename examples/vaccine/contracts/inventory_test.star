@@ -1,14 +1,14 @@
 MATERIAL = {"supplier": "supplier-a", "order": "1", "lot": "R1", "quantity": 6}
-LOT = {"lot": "L1", "materials": [MATERIAL]}
+LOT = {"lot": "L1", "expiry": "2031-01-31", "materials": [MATERIAL]}
 CASE = {"case": "C1", "lot": "L1", "packs": ["P1", "P2"], "sender": "distributor-a", "receiver": "hospital-a"}
-DOSE = {"pack": "P1", "lot": "L1"}
+DOSE = {"pack": "P1"}
 NOW = 1893456000  # the default time of t.call
 
 def deliver_material(t):
     t.put_json("order/1", {"material": "antigen", "quantity": 10, "lot": "R1"}, collection = "maker+supplier-a")
 
 def put_shipment(t, status):
-    t.put_json("shipment/C1", {"lot": "L1", "packs": ["P1", "P2"], "status": status}, collection = "distributor-a+hospital-a")
+    t.put_json("shipment/C1", {"lot": "L1", "expiry": "2031-01-31", "packs": ["P1", "P2"], "status": status}, collection = "distributor-a+hospital-a")
 
 def stock_hospital(t):
     put_shipment(t, "received")
@@ -39,6 +39,35 @@ def test_pack_enters_one_case(t):
     t.assert_contains(t.expect_refusal("pack", dict(CASE, packs = ["P2"])), "already packed")
     t.assert_contains(t.expect_refusal("pack", dict(CASE, case = "C2")), "not in stock")
 
+def test_pack_is_not_counted_twice(t):
+    deliver_material(t)
+    t.assert_contains(t.expect_refusal("make_lot", dict(LOT, expiry = "31.01.2031"), company = "maker"), "must be a date")
+    t.call("make_lot", LOT, company = "maker")
+    t.assert_contains(t.expect_refusal("commission", dict(CASE, packs = ["P1", "P1"])), "already known")
+    t.call("commission", CASE)
+    t.assert_contains(t.expect_refusal("pack", dict(CASE, packs = ["P1", "P1"])), "not in stock")
+
+def test_lot_that_expires_first_leaves_first(t):
+    deliver_material(t)
+    for number, expiry, status in [("old", "2029-12-31", "released"), ("bad", "2030-02-01", "recalled"), ("A", "2030-03-01", "released"), ("B", "2030-04-01", "released")]:
+        lot = "G/10/" + number
+        t.call("make_lot", {"lot": lot, "expiry": expiry, "materials": [dict(MATERIAL, quantity = 1)]}, company = "maker")
+        t.call("commission", {"lot": lot, "packs": [number + "1", number + "2", number + "3"]})
+        t.put("lot/" + lot, status, collection = "all")
+    later = {"case": "C2", "lot": "G/10/B", "packs": ["B1"]}
+    t.assert_equal(t.expect_refusal("pack", later), "lot G/10/A expires first, on 2030-03-01")
+    t.assert_equal(t.call("pick", {"product": "G", "count": 2}).value, {"lot": "G/10/A", "packs": ["A1", "A2"]})
+    t.call("pack", dict(t.call("pick", {"product": "G", "count": 9}).value, case = "C1"))
+    t.call("pack", later)
+    t.call("cancel_case", {"case": "C1"})
+    t.assert_equal(t.call("pick", {"product": "G", "count": 9}).value["packs"], ["A1", "A2", "A3"])
+
+def test_verification(t):
+    t.assert_equal(t.call("verify", DOSE).value, {})
+    stock_hospital(t)
+    expected = {"lot": "L1", "status": "in_stock", "lot_status": "released", "expiry": "2031-01-31", "has_recent_heartbeat": True}
+    t.assert_equal(t.call("verify", DOSE).value, expected)
+
 def test_unpack_needs_a_received_case(t):
     put_shipment(t, "in_transit")
     t.assert_contains(t.expect_refusal("unpack", CASE, company = "hospital-a"), "has not received")
@@ -59,7 +88,7 @@ def test_recall_blocks_dispensing(t):
 
     # Naming another, released lot does not avoid the recall.
     t.put("lot/L2", "released", collection = "all")
-    t.assert_contains(t.expect_refusal("dispense", dict(DOSE, lot = "L2"), role = "pharmacist"), "not in stock")
+    t.assert_contains(t.expect_refusal("dispense", dict(DOSE, lot = "L2"), role = "pharmacist"), "recalled")
 
 def test_stale_recalls_block_the_step(t):
     stock_hospital(t)

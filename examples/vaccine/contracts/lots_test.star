@@ -22,3 +22,12 @@ def test_heartbeat_records_the_block_time(t):
 def test_quality_may_be_any_of_several_roles(t):
     t.call("release", LOT, company = "maker", role = ["staff", "quality"])
     t.assert_equal(t.get("lot/L1"), "released")
+
+def test_certificate_is_final(t):
+    certificate = {"lot": "L1", "sha256": "ab"}
+    t.put_json("certificate/L1", {"sha256": "cd"})
+    t.assert_contains(t.expect_refusal("certify", certificate, **QUALITY), "another digest")
+    t.put_json("certificate/L1", {"sha256": "ab"})
+    t.assert_contains(t.expect_refusal("certify", certificate, company = "hospital-a", role = "quality"), "quality role")
+    t.call("certify", certificate, **QUALITY)
+    t.assert_contains(t.expect_refusal("certify", certificate, **QUALITY), "already certified")

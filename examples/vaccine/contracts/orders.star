@@ -1,20 +1,22 @@
 """Purchase orders, in the collection of the maker and one supplier."""
 
+load("checks.star", "get_positive_integer")
+
 PROTECTED_PREFIXES = ["order/"]
 
 def place_keys(args):
-    return [write("order/" + args["order"])]
+    return [write("order/" + args["order"]), read("price/" + args["material"])]
 
 def place(ctx, args):
     key = "order/" + args["order"]
     if ctx.company != "maker":
         refuse("only the maker places orders")
-    for name in ["quantity", "price"]:
-        if type(args[name]) != "int" or args[name] <= 0:
-            refuse("%s must be a positive integer" % name)
+    quantity, price, listed_price = get_positive_integer(args, "quantity"), get_positive_integer(args, "price"), ctx.get("price/" + args["material"])
+    if listed_price not in (None, str(price)):
+        refuse("the listed price is " + listed_price)
     if ctx.get(key) != None:
         refuse("the order already exists")
-    ctx.put_json(key, {"material": args["material"], "quantity": args["quantity"], "price": args["price"]})
+    ctx.put_json(key, {"material": args["material"], "quantity": quantity, "price": price})
 
 def deliver_keys(args):
     return [write("order/" + args["order"])]

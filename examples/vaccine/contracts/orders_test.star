@@ -20,3 +20,8 @@ def test_caller_is_checked(t):
 def test_invalid_quantity(t):
     for quantity in [0, -1, 1.5, "1"]:
         t.assert_contains(t.expect_refusal("place", dict(ORDER, quantity = quantity), company = "maker"), "positive integer")
+
+def test_order_has_the_listed_price(t):
+    t.put("price/antigen", "950")
+    t.assert_equal(t.expect_refusal("place", ORDER, company = "maker"), "the listed price is 950")
+    t.call("place", dict(ORDER, price = 950), company = "maker")

@@ -1,26 +1,12 @@
 """Shipments of cases, in the collection SENDER+RECEIVER. A case enters only on the channel from the sender's inventory."""
 
+load("checks.star", "check_lot")
+
 PROTECTED_PREFIXES = ["shipment/", "override/case/"]
-MAX_HEARTBEAT_AGE_SECONDS = 60
 
-def check_lot(ctx, args, override_key):
-    """Requires a released lot, and a recent view of the recalls or else a reason, which it records.
-
-    A contract cannot load another file, so inventory.star has a copy of this function.
-    """
-    status = ctx.get("lot/" + args["lot"], "all")
-    if status != "released":
-        refuse("the lot is " + (status or "not released"))
-    heartbeat_time = ctx.get_json("heartbeat/time", "all")
-    if heartbeat_time != None and abs(ctx.time - heartbeat_time) <= MAX_HEARTBEAT_AGE_SECONDS:
-        return
-    reason = args.get("override_reason")
-    if type(reason) != "string" or not reason.strip():
-        refuse(("a recall may be missing: the collection all has no heartbeat of the last %d s here. Check the connection " +
-                "and that 'vaccine heartbeat' runs, or confirm the lot with the maker and pass override_reason") % MAX_HEARTBEAT_AGE_SECONDS)
-    override = {"lot": args["lot"], "reason": reason, "client": args["client"], "time": ctx.time, "heartbeat_time": heartbeat_time}
-    ctx.put_json(override_key, override)
-    ctx.emit("recall_check_overridden", override)
+def check_contents(shipment, args):
+    if args["lot"] != shipment["lot"] or sorted(args["packs"]) != sorted(shipment["packs"]):
+        refuse("the contents differ from the shipment")
 
 def accept_case_keys(message):
     case = message["data"]
@@ -35,8 +21,8 @@ def accept_case(ctx, message):
     case = message["data"]
     if ctx.get("shipment/" + case["case"]) != None:
         refuse("the case is already shipped")
-    check_lot(ctx, case, "override/case/" + case["case"])
-    ctx.put_json("shipment/" + case["case"], {"lot": case["lot"], "packs": case["packs"], "status": "in_transit"})
+    check_lot(ctx, case["lot"], case["client"], case.get("override_reason"), "override/case/" + case["case"])
+    ctx.put_json("shipment/" + case["case"], {"lot": case["lot"], "expiry": case.get("expiry"), "packs": case["packs"], "status": "in_transit"})
 
 on_message(accept_case)
 
@@ -44,12 +30,13 @@ def announce_keys(args):
     return [write("shipment/" + args["case"])]
 
 def announce(ctx, args):
-    """Accompanies the events of a shipped case, so that they are captured once."""
+    """Accompanies the events of a shipped case, so that they are captured once. args holds the contents that they describe."""
     shipment = ctx.get_json("shipment/" + args["case"])
     if ctx.company != ctx.collection.split("+")[0] or shipment == None:
         refuse("this company has not shipped the case")
     if shipment.get("is_announced"):
         refuse("the case is already shipped")
+    check_contents(shipment, args)
     shipment["is_announced"] = True
     ctx.put_json("shipment/" + args["case"], shipment)
 
@@ -64,7 +51,6 @@ def receive(ctx, args):
         refuse("only the receiver receives")
     if shipment == None or shipment["status"] != "in_transit":
         refuse("the case is not in transit")
-    if args["lot"] != shipment["lot"] or sorted(args["packs"]) != sorted(shipment["packs"]):
-        refuse("the contents differ from the shipment")
+    check_contents(shipment, args)
     shipment["status"] = "received"
     ctx.put_json(key, shipment)

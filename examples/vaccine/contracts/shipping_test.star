@@ -31,6 +31,7 @@ def test_contents_are_checked(t):
     ship_case(t)
     for scanned in [dict(CASE, packs = ["P1"]), dict(CASE, lot = "L2")]:
         t.assert_contains(t.expect_refusal("receive", scanned, **RECEIVER), "contents differ")
+        t.assert_contains(t.expect_refusal("announce", scanned, **SENDER), "contents differ")
 
 def test_caller_is_checked(t):
     ship_case(t)

@@ -74,7 +74,7 @@ type story struct {
 
 	companies           map[string]supplychain.Company
 	quality, pharmacist supplychain.Company
-	lot                 supplychain.Lot
+	lot, laterLot       supplychain.Lot
 	// refusedDispensing is the receipt for the regulator.
 	refusedDispensing *client.Receipt
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -38,7 +39,19 @@ func (s *story) listChapters() []chapter {
 	}
 }
 
+func formatDateIn(yearCount int) string {
+	return time.Now().AddDate(yearCount, 0, 0).Format(time.DateOnly)
+}
+
 func (s *story) orderMaterials(ctx context.Context) {
+	prices := map[string]int{"antigen": 900}
+	for index := range 999 {
+		prices[fmt.Sprint("reagent-", index)] = 10 + index
+	}
+	s.check(s.companies["supplier-a"].LoadPrices(ctx, prices))
+	s.checkRefusal(s.companies["maker"].PlaceOrder(ctx, supplychain.Order{Supplier: "supplier-a", Number: "1", Material: "antigen", Quantity: 10, Price: 90}), "the listed price is 900")
+	s.printClaim("supplier-a loads a list of %d prices, and an order at another price is refused.", len(prices))
+
 	for _, delivery := range []struct {
 		order supplychain.Order
 		lot   string
@@ -68,7 +81,7 @@ func (s *story) orderMaterials(ctx context.Context) {
 
 func (s *story) makeLot(ctx context.Context) {
 	maker := s.companies["maker"]
-	s.lot = supplychain.Lot{GTIN: vaccineGTIN, Number: "L26", MadeAt: time.Now()}
+	s.lot = supplychain.Lot{GTIN: vaccineGTIN, Number: "L26", MadeAt: time.Now(), ExpiresOn: formatDateIn(1)}
 	antigen := supplychain.Material{Supplier: "supplier-a", Order: "1", Lot: antigenLot, Quantity: 6}
 	vials := supplychain.Material{Supplier: "supplier-b", Order: "1", Lot: vialLot, Quantity: 1000}
 	s.check(maker.MakeLot(ctx, s.lot, antigen, vials))
@@ -77,9 +90,21 @@ func (s *story) makeLot(ctx context.Context) {
 	s.check(s.quality.ReleaseLot(ctx, s.lot))
 	s.printClaim("maker privately makes lot L26 from both deliveries, and its quality role releases it.")
 
+	certificate := strings.Repeat("Certificate of analysis of lot L26\n", 30_000)
+	s.check(s.quality.CertifyLot(ctx, s.lot, strings.NewReader(certificate)))
+	var received strings.Builder
+	s.check(s.companies["hospital-a"].ReadCertificate(ctx, s.lot, &received))
+	s.checkEqual("the equality of the certificates", received.String() == certificate, true)
+	s.printClaim("It attaches a certificate of %d bytes, which hospital-a reads and verifies.", len(certificate))
+
 	const message = "only 4 units of antigen remain"
-	s.checkRefusal(maker.MakeLot(ctx, supplychain.Lot{GTIN: vaccineGTIN, Number: "L27", MadeAt: time.Now()}, antigen, vials), message)
-	s.printClaim("A second lot is refused: %s.", message)
+	s.laterLot = supplychain.Lot{GTIN: vaccineGTIN, Number: "L27", MadeAt: time.Now(), CommissionedAt: time.Now(), ExpiresOn: formatDateIn(2)}
+	s.checkRefusal(maker.MakeLot(ctx, s.laterLot, antigen, vials), message)
+	antigen.Quantity = 4
+	s.check(maker.MakeLot(ctx, s.laterLot, antigen, vials))
+	s.check(maker.CommissionPacks(ctx, s.laterLot, "5"))
+	s.check(s.quality.ReleaseLot(ctx, s.laterLot))
+	s.printClaim("A second lot of that size is refused: %s. maker makes a smaller lot L27 from those.", message)
 }
 
 func (s *story) allocateDoses(ctx context.Context) {
@@ -120,8 +145,17 @@ func (s *story) allocateDoses(ctx context.Context) {
 }
 
 func (s *story) shipPacks(ctx context.Context) {
+	maker := s.companies["maker"]
+	s.observeLatest(ctx, maker, "all")
+	later := supplychain.Case{SSCC: "195212340000000027", Lot: s.laterLot, Serials: []string{"5"}, PackedAt: time.Now()}
+	s.checkRefusal(maker.PackCase(ctx, later), fmt.Sprintf("lot %s expires first, on %s", s.lot.GetID(), s.lot.ExpiresOn))
+	lotID, serials, err := maker.PickPacks(ctx, vaccineGTIN, 10)
+	s.check(err)
+	s.checkEqual("the picked packs", fmt.Sprint(lotID, serials), s.lot.GetID()+"[1 2 3 4]")
+	s.printClaim("maker cannot pack lot L27 while L26, which expires first, is in stock. A dry run picks the packs %v of L26.", serials)
+
 	for _, shipment := range []supplychain.Case{
-		{SSCC: "195212340000000010", Serials: []string{"1", "2", "3", "4"}, Sender: "maker", Receiver: "distributor-a"},
+		{SSCC: "195212340000000010", Serials: serials, Sender: "maker", Receiver: "distributor-a"},
 		{SSCC: "095256780000000011", Serials: []string{"1", "2"}, Sender: "distributor-a", Receiver: "hospital-a"},
 	} {
 		shipment.Lot, shipment.PackedAt = s.lot, time.Now()
@@ -144,7 +178,7 @@ func (s *story) shipPacks(ctx context.Context) {
 func (s *story) recallLot(ctx context.Context) {
 	s.check(s.quality.RecordHeartbeat(ctx))
 	s.observeLatest(ctx, s.pharmacist, "all")
-	s.check(s.pharmacist.DispensePack(ctx, s.lot, "1", ""))
+	s.check(s.pharmacist.DispensePack(ctx, s.lot.GetPackID("1"), ""))
 	s.printClaim("A pharmacist of hospital-a dispenses pack 1, in the hospital's private collection.")
 
 	s.check(s.quality.RecallLot(ctx, s.lot, "glass particles"))
@@ -156,7 +190,12 @@ func (s *story) recallLot(ctx context.Context) {
 	s.checkEqual("the reason", reason, "glass particles")
 	s.printClaim("maker recalls the lot in the collection of all, and the hospital's change feed reports: %s.", reason)
 
+	verification, err := s.companies["hospital-a"].VerifyPack(ctx, s.lot.GetPackID("2"))
+	s.check(err)
+	s.checkEqual("the verification", verification.Status+" "+verification.LotStatus+" "+verification.ExpiresOn, "in_stock recalled "+s.lot.ExpiresOn)
+	s.printClaim("A scanner finds pack 2 in stock and its lot recalled, without a transaction.")
+
 	const message = "the lot is recalled"
-	s.refusedDispensing = s.checkRefusal(s.pharmacist.DispensePack(ctx, s.lot, "2", ""), message)
+	s.refusedDispensing = s.checkRefusal(s.pharmacist.DispensePack(ctx, s.lot.GetPackID("2"), ""), message)
 	s.printClaim("Dispensing pack 2 is refused: %s.", message)
 }

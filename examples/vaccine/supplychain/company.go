@@ -35,7 +35,7 @@ func (c Company) ApproveContracts(ctx context.Context) error {
 func (c Company) approveSource(ctx context.Context, collection, name, channelLines string) error {
 	source, err := contracts.ReadSource(name)
 	if err == nil {
-		_, err = c.ApproveContract(ctx, collection, client.Contract{Name: name, Source: append(source, channelLines...)})
+		_, err = c.ApproveContract(ctx, collection, client.Contract{Name: name, Source: append([]byte(channelLines), source...)})
 	}
 	return err
 }

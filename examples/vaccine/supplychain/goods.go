@@ -26,6 +26,8 @@ type Material struct {
 type Lot struct {
 	GTIN, Number           string
 	MadeAt, CommissionedAt time.Time
+	// ExpiresOn is a date such as 2030-01-31. Only MakeLot needs it.
+	ExpiresOn string
 }
 
 // GetID returns the lot's canonical identifier.
@@ -54,8 +56,7 @@ func (l Lot) listCommissioningEvents(serials []string) (events []object) {
 	return events
 }
 
-// Case holds packs of one lot on their way from Sender to Receiver.
-// The 256 keys per transaction of format 2 allow it 80 packs.
+// Case holds up to 500 packs of one lot on their way from Sender to Receiver.
 type Case struct {
 	// SSCC is the case's 18-digit GS1 serial shipping container code.
 	SSCC             string
@@ -69,8 +70,8 @@ func (c Case) getID() string { return "https://id.gs1.org/00/" + c.SSCC }
 
 func (c Case) getCollection() string { return c.Sender + "+" + c.Receiver }
 
-func (c Case) buildArguments() object {
-	return object{"case": c.getID(), "lot": c.Lot.GetID(), "packs": c.Lot.listPackIDs(c.Serials), "sender": c.Sender, "receiver": c.Receiver}
+func (c Case) describeContents() object {
+	return object{"case": c.getID(), "lot": c.Lot.GetID(), "packs": c.Lot.listPackIDs(c.Serials)}
 }
 
 func (c Case) buildPackingEvent() object {

@@ -9,8 +9,7 @@ import (
 
 // transferCase returns nil once the contract shipping has accepted the case from the sender's inventory.
 func (c Company) transferCase(ctx context.Context, shipment Case, overrideReason string) error {
-	arguments := shipment.buildArguments()
-	arguments["override_reason"] = overrideReason
+	arguments := object{"case": shipment.getID(), "receiver": shipment.Receiver, "override_reason": overrideReason}
 	for {
 		receipt, err := c.executeStep(ctx, step{collection: privateCollection, call: client.Call("inventory", "ship", arguments)})
 		if err != nil || string(receipt.Values[0].Data) == `"shipped"` {

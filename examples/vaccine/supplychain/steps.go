@@ -36,13 +36,13 @@ func (c Company) MakeLot(ctx context.Context, lot Lot, materials ...Material) er
 	}
 	return c.submitStep(ctx, step{
 		collection: privateCollection,
-		call:       client.Call("inventory", "make_lot", object{"lot": lot.GetID(), "materials": materials}),
+		call:       client.Call("inventory", "make_lot", object{"lot": lot.GetID(), "expiry": lot.ExpiresOn, "materials": materials}),
 		events: []object{newEvent(epcis.TransformationEvent, "creating_class_instance", lot.MadeAt,
 			object{"inputQuantityList": inputs, "outputQuantityList": []object{{"epcClass": lot.GetID()}}})},
 	})
 }
 
-// CommissionPacks adds up to 80 packs of lot to the maker's stock.
+// CommissionPacks adds up to 500 packs of lot to the maker's stock.
 func (c Company) CommissionPacks(ctx context.Context, lot Lot, serials ...string) error {
 	return c.submitStep(ctx, step{
 		collection: privateCollection,
@@ -117,11 +117,12 @@ func (c Company) ReserveDoses(ctx context.Context, allocation, reservationID str
 	return c.submitStep(ctx, step{collection: "allocation", call: client.Call("allocation", "reserve", arguments)})
 }
 
-// PackCase takes the packs of shipment from the sender's private stock.
+// PackCase takes the packs of shipment from the sender's private stock. It is refused while a released lot of the
+// same product that expires earlier is in stock; see [Company.PickPacks].
 func (c Company) PackCase(ctx context.Context, shipment Case) error {
 	return c.submitStep(ctx, step{
 		collection: privateCollection,
-		call:       client.Call("inventory", "pack", shipment.buildArguments()),
+		call:       client.Call("inventory", "pack", shipment.describeContents()),
 		events:     []object{shipment.buildPackingEvent()},
 	})
 }
@@ -138,7 +139,7 @@ func (c Company) ShipCase(ctx context.Context, shipment Case, overrideReason str
 	}
 	return c.submitStep(ctx, step{
 		collection: shipment.getCollection(),
-		call:       client.Call("shipping", "announce", object{"case": shipment.getID()}),
+		call:       client.Call("shipping", "announce", shipment.describeContents()),
 		events: append(shipment.Lot.listCommissioningEvents(shipment.Serials), shipment.buildPackingEvent(),
 			newEvent(epcis.ObjectEvent, "shipping", time.Now(), object{"action": "OBSERVE", "epcList": []string{shipment.getID()}})),
 	})
@@ -149,7 +150,7 @@ func (c Company) ShipCase(ctx context.Context, shipment Case, overrideReason str
 func (c Company) CancelCase(ctx context.Context, shipment Case) error {
 	return c.submitStep(ctx, step{
 		collection: privateCollection,
-		call:       client.Call("inventory", "cancel_case", shipment.buildArguments()),
+		call:       client.Call("inventory", "cancel_case", object{"case": shipment.getID()}),
 		events:     []object{shipment.buildUnpackingEvent()},
 	})
 }
@@ -158,7 +159,7 @@ func (c Company) CancelCase(ctx context.Context, shipment Case) error {
 func (c Company) ReceiveCase(ctx context.Context, scanned Case) error {
 	return c.submitStep(ctx, step{
 		collection: scanned.getCollection(),
-		call:       client.Call("shipping", "receive", scanned.buildArguments()),
+		call:       client.Call("shipping", "receive", scanned.describeContents()),
 		events:     []object{newEvent(epcis.ObjectEvent, "receiving", time.Now(), object{"action": "OBSERVE", "epcList": []string{scanned.getID()}})},
 	})
 }
@@ -167,18 +168,17 @@ func (c Company) ReceiveCase(ctx context.Context, scanned Case) error {
 func (c Company) UnpackCase(ctx context.Context, shipment Case) error {
 	return c.submitStep(ctx, step{
 		collection: privateCollection,
-		call:       client.Call("inventory", "unpack", shipment.buildArguments()),
+		call:       client.Call("inventory", "unpack", object{"case": shipment.getID(), "sender": shipment.Sender, "receiver": shipment.Receiver}),
 		events:     []object{shipment.buildUnpackingEvent()},
 	})
 }
 
 // DispensePack records, in the hospital's private collection, that a pack was used. It needs the role "pharmacist".
 // Without a recent heartbeat it is refused, unless overrideReason is set, which it then records.
-func (c Company) DispensePack(ctx context.Context, lot Lot, serial, overrideReason string) error {
-	pack := lot.GetPackID(serial)
+func (c Company) DispensePack(ctx context.Context, pack, overrideReason string) error {
 	return c.submitStep(applyOverride(ctx, overrideReason), step{
 		collection: privateCollection,
-		call:       client.Call("inventory", "dispense", object{"lot": lot.GetID(), "pack": pack, "override_reason": overrideReason}),
+		call:       client.Call("inventory", "dispense", object{"pack": pack, "override_reason": overrideReason}),
 		events:     []object{newEvent(epcis.ObjectEvent, "dispensing", time.Now(), object{"action": "OBSERVE", "epcList": []string{pack}})},
 	})
 }
