@@ -83,12 +83,20 @@ func (p filePurge) purgeFiles(ctx context.Context, receipt *Receipt) (*Receipt, 
 
 // purgeUploads purges the uploads that had a state record at position. It returns the last position that it has used, or zero.
 func (p filePurge) purgeUploads(ctx context.Context, fileKey string, position uint64) (lastPosition uint64, _ error) {
-	for record, err := range p.owner.Scan(ctx, Query{Collection: p.target.Name, At: &position}, filelayout.FormatStatePrefix(fileKey)) {
+	for record, err := range p.owner.Scan(ctx, Query{Collection: p.target.Name}, filelayout.FormatStatePrefix(fileKey)) {
 		if err != nil {
 			return 0, fmt.Errorf("list the uploads: %w", err)
 		}
+		// Only a record that has changed since needs position, which a short retention may have passed.
+		if record.Position > position {
+			snapshot, err := p.owner.GetAt(ctx, Query{Collection: p.target.Name, At: &position}, record.Key)
+			if err != nil {
+				return 0, err
+			}
+			record.Value = snapshot.Values[0]
+		}
 		upload, isValid := filelayout.ParseStateKey(fileKey, record.Key)
-		if !isValid {
+		if !isValid || !record.Exists {
 			continue
 		}
 		state := filelayout.ParseState(record.Data)
