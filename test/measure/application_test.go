@@ -52,7 +52,8 @@ func (f *applicationFixture) submitCalls(b *testing.B, submitter *client.Client,
 func (f *applicationFixture) postToGateway(b *testing.B, path, body, expected string) {
 	request := require.Value(http.NewRequestWithContext(b.Context(), http.MethodPost, f.gateway.URL+"/v1/collections/a/"+path, strings.NewReader(body)))
 	request.Header = http.Header{"Authorization": {"Bearer " + f.gateway.Token}, "Idempotency-Key": {client.NewIdempotencyKey()}}
-	response := require.Value(http.DefaultClient.Do(request))
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(b, err)
 	defer response.Body.Close()
 	if text := string(require.Value(io.ReadAll(response.Body))); !strings.Contains(text, expected) {
 		b.Fatalf("%s returned %.300s, expected %s", path, text, expected)
