@@ -44,6 +44,10 @@ func (w *World) checkWireVersion(from *simnet.Host, to ledger.NodeID, message *w
 	if receiver := w.nodesByID[to]; receiver != nil && receiver.wireVersion == wire.CurrentVersion && (message.GetLane() != nil || message.GetBatches().GetInLane()) {
 		return
 	}
+	// A faulty node of an earlier version can request a lane's status, and then gets it.
+	if message.GetLane().GetStatus() != nil && !w.isHonest(to) {
+		return
+	}
 	err := getReleasedSchemas()[version].checkFields(message.ProtoReflect())
 	for _, approval := range message.GetApprovals().GetApprovals() {
 		if change, _ := ledger.ParseChange(approval.Change); change == nil || change.GetFormat().GetWireVersion() > version {
