@@ -12,6 +12,7 @@
 //	history.go    fetches the block records before that snapshot, in the background
 //	space.go      sums and reserves the disk space that all collections still need
 //	parts.go      copies chunks, and records.go block records
+//	record_ranges.go  requests those records from all peers at once
 //	snapshots.go  computes snapshots, in the background
 //	pacer.go      keeps background work behind live traffic
 //	server.go     answers peers, within a budget

@@ -45,12 +45,15 @@ func (t *recordTransfer) balanceWaits() {
 	case slices.ContainsFunc(t.peers, isBehind):
 		t.avoidedPeers = slices.DeleteFunc(slices.Clone(t.peers), isBehind)
 	default:
-		t.request.PreferSource(t.lastSender)
+		t.ranges[0].request.PreferSource(t.lastSender)
 	}
 }
 
-func (t *recordTransfer) listSources() []ledger.NodeID {
-	if timing.GetRemaining(maxTurnDuration, t.requestedAt, t.env.Now()) == 0 {
+func (t *recordTransfer) listSources(r *recordRange) []ledger.NodeID {
+	if !t.isFirstRange(r) {
+		return t.peers
+	}
+	if timing.GetRemaining(maxTurnDuration, r.requestedAt, t.env.Now()) == 0 {
 		t.stopAvoidingPeers()
 	}
 	return slices.DeleteFunc(slices.Clone(t.peers), func(peer ledger.NodeID) bool { return slices.Contains(t.avoidedPeers, peer) })

@@ -4,10 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
-	"time"
 
-	"pinegate.example/cordon/internal/executor/apply"
 	"pinegate.example/cordon/internal/executor/statedigest"
 	"pinegate.example/cordon/internal/fetch"
 	"pinegate.example/cordon/internal/ledger"
@@ -18,7 +15,7 @@ import (
 const (
 	// pageBytes keeps a page from delaying other messages on its link by more than a few milliseconds.
 	pageBytes = 1 << 20
-	// maxQueuedPages is how far requests run ahead of verification and storage.
+	// maxQueuedPages is how far the accepted pages run ahead of verification and storage.
 	maxQueuedPages = 4
 )
 
@@ -80,8 +77,9 @@ type recordTransfer struct {
 	handleCancellation func()
 	// requestHeight is the first record that is not completely received.
 	requestHeight uint64
-	request       *fetch.Transfer
-	requestedAt   time.Time
+	// ranges are adjacent, and descend from requestHeight. rangeRecordCount is the size of the next, or zero if no page has shown it.
+	ranges           []*recordRange
+	rangeRecordCount uint64
 	// One peer supplies all of a record, so that an invalid one names its sender.
 	partials []*partialRecord
 	// The first of pages is being stored.
@@ -99,101 +97,16 @@ func (t *recordTransfer) startFetching() {
 		t.copySalvagedRecords()
 		return
 	}
-	t.requestPage()
+	t.advanceRanges()
 }
 
 // cancel ends a transfer from peers, and calls handleCancellation once no job of it runs. If that job commits the span, it calls done instead.
 func (t *recordTransfer) cancel(handleCancellation func()) {
-	if t.request.Cancel(); len(t.pages) == 0 {
+	if t.cancelRequests(); len(t.pages) == 0 {
 		handleCancellation()
 	} else {
 		t.handleCancellation = handleCancellation
 	}
-}
-
-func (t *recordTransfer) buildRequest(peer ledger.NodeID) *wire.RecordRequest {
-	return &wire.RecordRequest{Height: t.requestHeight, Offset: uint64(len(t.getPartial(peer).prefix)), LowestHeight: t.span.baseHeight + 1}
-}
-
-func (t *recordTransfer) requestPage() {
-	if t.request.IsActive() || t.requestHeight <= t.span.baseHeight || len(t.pages) >= maxQueuedPages {
-		return
-	}
-	t.requestedAt, t.request = t.env.Now(), t.fetcher.StartTransfer(fetch.Request{
-		Collection: t.collection.ID, Priority: t.priority, MaxBytes: 2 * pageBytes, ExpectedBytes: t.lastPageBytes,
-		ListSources: t.listSources,
-		BuildQuery: func(peer ledger.NodeID) *wire.Message {
-			return wrapMessage(&wire.ExecutorMessage{Body: &wire.ExecutorMessage_RecordRequest{RecordRequest: t.buildRequest(peer)}})
-		},
-		HandleResponse: t.handlePage, HandleFailure: t.handleFailure,
-	})
-	t.balanceWaits()
-}
-
-func (t *recordTransfer) handleFailure() {
-	if t.stopAvoidingPeers(); len(t.pages) == 0 && t.isObsolete() {
-		t.request.Cancel()
-		t.abandon()
-	}
-}
-
-func (t *recordTransfer) handlePage(from ledger.NodeID, response *wire.Message) error {
-	page, expected := response.GetExecutor().GetRecordPage(), t.buildRequest(from)
-	if (page == nil || page.Pruned) && !slices.Contains(t.lackingPeers, from) {
-		t.lackingPeers = append(t.lackingPeers, from)
-	}
-	if actual := page.GetRequest(); actual.GetHeight() != expected.Height || actual.Offset != expected.Offset || actual.LowestHeight != expected.LowestHeight {
-		return fetch.ErrUnavailable
-	}
-	if page.Pruned {
-		t.isPrunedAtPeer = true
-		return fetch.ErrUnavailable
-	}
-	partial := t.getPartial(from)
-	partial.waited += max(t.env.Now().Sub(t.requestedAt), 0)
-	if err := t.checkPage(page, len(partial.prefix)); err != nil {
-		partial.prefix = nil
-		return err
-	}
-	t.lastSender, t.senderStoreCost, t.lastPageBytes = from, page.StoreCost, page.SizeVT()
-	var complete [][]byte
-	prefix := partial.prefix
-	for index, fragment := range page.Fragments {
-		prefix = append(prefix, fragment...)
-		if index < len(page.Fragments)-1 || !page.Truncated {
-			complete, prefix = append(complete, prefix), nil
-		}
-	}
-	t.requestHeight -= uint64(len(complete))
-	partial.prefix, t.avoidedPeers, t.lackingPeers = nil, nil, nil
-	t.getPartial(from).prefix = prefix
-	if len(complete) > 0 {
-		if t.pages = append(t.pages, receivedPage{from, complete}); len(t.pages) == 1 {
-			t.storeFirstPage()
-		}
-	}
-	t.request.Cancel()
-	t.requestPage()
-	return nil
-}
-
-// checkPage requires full pages, so that a peer cannot prolong a transfer by sending a few bytes at a time. Only a
-// peer that lacks the next record sends a short page.
-func (t *recordTransfer) checkPage(page *wire.RecordPage, offset int) error {
-	byteCount := 0
-	for _, fragment := range page.Fragments {
-		byteCount += len(fragment)
-	}
-	fragmentCount, remainingCount := uint64(len(page.Fragments)), t.requestHeight-t.span.baseHeight
-	isFinal := fragmentCount == remainingCount && !page.Truncated
-	isShort := byteCount < pageBytes && !isFinal
-	// A record of format 1 includes its bundle.
-	maxRecordBytes := apply.MaxRecordBytes + t.collection.ComputeMaxVectorBytes()
-	if fragmentCount > remainingCount || byteCount > pageBytes || isShort && (page.Truncated || fragmentCount == 0) ||
-		offset > maxRecordBytes {
-		return fmt.Errorf("page at block %d, offset %d has %d fragments of %d bytes", t.requestHeight, offset, fragmentCount, byteCount)
-	}
-	return nil
 }
 
 func (t *recordTransfer) storeFirstPage() {
@@ -212,24 +125,24 @@ func (t *recordTransfer) storeFirstPage() {
 		case t.handleCancellation != nil && (!isValid || cursor.height > t.span.baseHeight):
 			t.handleCancellation()
 		case !isValid:
-			t.pages, t.requestHeight = nil, cursor.height
+			t.pages, t.requestHeight, t.rangeRecordCount = nil, cursor.height, 0
 			t.removeInvalidPartials(page.peer)
 			t.fetcher.RejectPeer(page.peer, fmt.Errorf("record of block %d does not match the checkpoint at block %d", cursor.height, t.span.lastHeight))
-			t.request.Cancel()
-			t.requestPage()
+			t.cancelRequests()
+			t.advanceRanges()
 		case cursor.height == t.span.baseHeight:
-			t.request.Cancel()
+			t.cancelRequests()
 			t.done()
 		case hasUsedStore:
 			// An empty page continues in the store.
 			t.pages, t.requestHeight = []receivedPage{{}}, cursor.height
-			t.request.Cancel()
+			t.cancelRequests()
 			t.storeFirstPage()
 		default:
 			if len(t.pages) > 0 {
 				t.storeFirstPage()
 			}
-			t.requestPage()
+			t.advanceRanges()
 		}
 	})
 }

@@ -25,8 +25,7 @@ const (
 	minAnswerCostBytes = 32 << 10
 	// Within those rates, the server pauses for pauseFactor times as long as its last job took. That
 	// includes the job's wait for a processor, so the server slows down when the node is busy.
-	// One peer sends all pages of block records, whereas all share the chunks, so it uses recordPauseFactor.
-	pauseFactor, recordPauseFactor = 3, 1
+	pauseFactor = 3
 )
 
 // errUnfinished makes the server call an answerFunc again, after the other jobs.
@@ -48,7 +47,6 @@ type answerJob struct {
 	reader      *peerReader
 	buildAnswer answerFunc
 	sendAnswer  func(*wire.ExecutorMessage)
-	pauseFactor time.Duration
 }
 
 // server runs one step of one answer at a time. The fetcher queues the requests, and passes on two of each peer.
@@ -73,11 +71,10 @@ func newServer(env node.Env) *server {
 }
 
 func (s *server) addRequest(reader *peerReader, message *wire.Message) {
-	job, priority := answerJob{reader: reader, pauseFactor: pauseFactor}, fetch.PriorityCatchUp
+	job, priority := answerJob{reader: reader}, fetch.PriorityCatchUp
 	if r := message.GetExecutor().GetRecordRequest(); r != nil {
 		request, storeCost := &wire.RecordRequest{Height: r.Height, Offset: r.Offset, LowestHeight: r.LowestHeight}, reader.measureStoreCost()
 		job.buildAnswer = func() (*wire.ExecutorMessage, int, error) { return reader.loadRecordPage(request, storeCost) }
-		job.pauseFactor = recordPauseFactor
 	} else if r := message.GetExecutor().GetRecentBlocksRequest(); r != nil {
 		firstHeight, blockCount, storedHeight := r.FirstHeight, int(r.BlockCount), reader.replica.storedHeight
 		job.buildAnswer = func() (*wire.ExecutorMessage, int, error) {
@@ -125,22 +122,25 @@ func (s *server) answerNext() {
 			job.sendAnswer(answer)
 		}
 		s.isAnswering = false
-		s.pause.Reset(job.computePause(max(costBytes, answer.SizeVT(), minAnswerCostBytes), s.env.Now().Sub(start)))
+		s.pause.Reset(computePause(max(costBytes, answer.SizeVT(), minAnswerCostBytes), s.env.Now().Sub(start)))
 	})
 }
 
 // computePause returns the pause after a job that took elapsed, which a jump of the clock can make arbitrary.
-func (j answerJob) computePause(costBytes int, elapsed time.Duration) time.Duration {
+func computePause(costBytes int, elapsed time.Duration) time.Duration {
 	minInterval := time.Duration(costBytes) * time.Second / maxServedBytesPerSecond
 	maxInterval := time.Duration(costBytes) * time.Second / minServedBytesPerSecond
 	elapsed = min(max(elapsed, 0), maxInterval)
-	return min(max((1+j.pauseFactor)*elapsed, minInterval), maxInterval) - elapsed
+	return min(max((1+pauseFactor)*elapsed, minInterval), maxInterval) - elapsed
 }
 
 func (p *peerReader) loadRecordPage(request *wire.RecordRequest, storeCost uint64) (_ *wire.ExecutorMessage, costBytes int, _ error) {
 	base := p.getBase()
 	page := &wire.RecordPage{Request: request, StoreCost: storeCost, Pruned: base != nil && request.Height <= base.Height}
 	offset, remainingBytes := request.Offset, uint64(pageBytes)
+	if request.Height > request.LowestHeight {
+		p.store.StartReadingEarlierBlocks(p.getID(), request.Height, pageBytes)
+	}
 	// A page ends at the base, although the store may still have earlier records: the requester infers the base from that end.
 	for height := request.Height; height >= max(request.LowestHeight, base.GetHeight()+1) && remainingBytes > 0; height-- {
 		record, readBytes, err := p.loadRecord(height)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"pinegate.example/cordon/internal/storage/files"
 	"pinegate.example/cordon/internal/storage/kv"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -25,6 +26,26 @@ func (s *Store) GetBlock(collection, height uint64) (record []byte, found bool, 
 		return nil, false, err
 	}
 	return AppendRecord(nil, record, writes.Data), true, nil
+}
+
+// StartReadingEarlierBlocks asks the disk for the byteCount bytes of the value log before the block record at height, since
+// the kernel reads ahead only in ascending order. It does not wait, and leaves any error to the later reads.
+func (s *Store) StartReadingEarlierBlocks(collection, height uint64, byteCount int64) {
+	r, err := s.acquireReader(collection)
+	if err != nil {
+		return
+	}
+	defer r.release()
+	lookups, err := r.findVersions(namespaceBlock, [][]byte{encodeNumber(height)}, 0)
+	if err != nil {
+		return
+	}
+	if pointer, isPointer := findPointer(lookups[0].version.reference); isPointer {
+		if segment, err := r.collection.log.findSegment(pointer); err == nil {
+			start := max(pointer.offset-byteCount, segment.start)
+			files.StartRead(segment.file, start-segment.start, pointer.getEnd()-start)
+		}
+	}
 }
 
 // GetBlockWithoutWrites returns the other fields of the encoded block record at height.

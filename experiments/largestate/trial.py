@@ -1,0 +1,100 @@
+#!/usr/bin/env python3
+"""Take this machine's part in one run on one cluster of separate machines, from the output of ../trial/prepare.py.
+
+A node's machine preloads and starts its node, and prints its use of resources once a second. With --empty-at, the first
+executor loses its data directory during the load. The first generator offers the load, and then reports and checks it.
+"""
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("step", choices=["preload", "run"])
+parser.add_argument("trial_directory", type=Path)
+parser.add_argument("workload", type=Path)
+parser.add_argument("--address", required=True, help="this machine's")
+parser.add_argument("--state-directory", type=Path, required=True)
+parser.add_argument("--output-prefix", help="the start of the paths of this run's files")
+parser.add_argument("--start-at", type=int, help="Unix seconds; allow 20 s")
+parser.add_argument("--empty-at", type=int, help="seconds after the start")
+parser.add_argument("--generator", type=Path, help="the program that offers the load, if not the trial's")
+arguments = parser.parse_args()
+trial, cordon = json.loads((arguments.trial_directory / "trial.json").read_text()), arguments.trial_directory / "cordon"
+deployment, workload_flags = arguments.trial_directory / "deployment", ["--workload", arguments.workload, "--record-scale", trial["record_scale"]]
+node = {line.split()[1]: line.split()[0] for line in (deployment / "machines.txt").read_text().splitlines()}.get(arguments.address)
+template_directory, node_directory = arguments.state_directory / "template", arguments.state_directory / "node"
+
+
+def move_genesis(source: Path, destination: Path) -> None:
+    for path in source.glob("data/genesis-*"):
+        path.rename(destination / "data" / path.name)
+
+
+def preload_node() -> None:
+    shutil.rmtree(arguments.state_directory, ignore_errors=True)
+    arguments.state_directory.mkdir(parents=True)
+    subprocess.run([cordon, "bench", "preload", *workload_flags, "--config", deployment / "nodes" / node / "config.json", "--output", template_directory], check=True)
+
+
+def reset_node() -> None:
+    """Restore the preloaded store. The disk has no room for a second genesis, whose tables are the same after a rebuild."""
+    move_genesis(node_directory, template_directory)
+    shutil.rmtree(node_directory, ignore_errors=True)
+    shutil.copytree(template_directory, node_directory, ignore=shutil.ignore_patterns("genesis-*"))
+    move_genesis(template_directory, node_directory)
+
+
+def start_node() -> subprocess.Popen[bytes]:
+    with open(f"{arguments.output_prefix}.node.log", "a") as log:
+        return subprocess.Popen([cordon, "node", "--config", node_directory / "config.json"], stdout=log, stderr=log)
+
+
+def take_sample(pid: int) -> dict[str, object]:
+    command = ["curl", "--silent", "--max-time", "1", "--unix-socket", str(node_directory / "admin.sock"), "http://node/status"]
+    status = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout or "{}")
+    process, machine = Path(f"/proc/{pid}/stat").read_text().split(), [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
+    disk = dict(line.split(": ") for line in Path(f"/proc/{pid}/io").read_text().splitlines())
+    return {
+        "time_s": round(time.time() - arguments.start_at, 1), "ready": status.get("ready"), "collections": status.get("collections"), "reason": status.get("reason"),
+        "process_cpu_s": (int(process[13]) + int(process[14])) / 100, "idle_s": machine[3] / 100, "iowait_s": machine[4] / 100, "steal_s": machine[7] / 100,
+        "resident_mb": int(process[23]) * os.sysconf("SC_PAGE_SIZE") // 10**6, "used_disk_mb": shutil.disk_usage(node_directory).used // 10**6,
+        "read_mb": int(disk["read_bytes"]) // 10**6, "written_mb": int(disk["write_bytes"]) // 10**6,
+    }
+
+
+def run_node() -> None:
+    reset_node()
+    process, empty_at = start_node(), arguments.empty_at if node.endswith("executor0") else None
+    end_time = arguments.start_at + sum(phase["duration_s"] for phase in json.loads(arguments.workload.read_text())["phases"])
+    with open(f"{arguments.output_prefix}.samples.jsonl", "w", buffering=1) as samples:
+        while time.time() < end_time + 10 and process.poll() is None:
+            if empty_at and time.time() >= arguments.start_at + empty_at:
+                process.kill()
+                process.wait()
+                shutil.rmtree(node_directory / "data")
+                process, empty_at = start_node(), None
+            time.sleep(1)
+            print(json.dumps(take_sample(process.pid)), file=samples)
+
+
+def run_generator() -> None:
+    shutil.rmtree(arguments.state_directory, ignore_errors=True)
+    shutil.copytree(deployment, arguments.state_directory / "deployment")
+    generator, history = arguments.generator or cordon, arguments.state_directory / "history.jsonl.zst"
+    time.sleep(max(arguments.start_at - 10 - time.time(), 0))
+    subprocess.run([generator, "bench", "run", *workload_flags, "--dir", arguments.state_directory / "deployment", "--history", history,
+                    "--start-at", str(arguments.start_at)], check=False)
+    for suffix, command in {"report.json": ["report", "--json"], "check.txt": ["check"]}.items():
+        with open(f"{arguments.output_prefix}.{suffix}", "w") as output:
+            exit_code = subprocess.run([generator, "bench", *command, "--workload", arguments.workload, "--history", history], stdout=output, check=False).returncode
+        print(suffix, "exit code", exit_code, flush=True)
+
+
+if node:
+    preload_node() if arguments.step == "preload" else run_node()
+elif arguments.address == trial["generators"][0] and arguments.step == "run":
+    run_generator()
