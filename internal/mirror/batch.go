@@ -113,6 +113,7 @@ func (b *batch) addChange(change client.Change) {
 
 // commitBatch applies b, and replaces the collection's progress, which must be previous.
 func (d *Database) commitBatch(ctx context.Context, b *batch, previous, next progress) error {
+	defer d.watch.startOperation(len(b.purges) > 0)()
 	statements, err := d.prepareBatch(ctx, b)
 	if err != nil {
 		return err

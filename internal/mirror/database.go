@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/stdlib"
 	_ "modernc.org/sqlite" // The driver sqlite.
 )
 
@@ -116,6 +115,7 @@ func OpenDatabase(ctx context.Context, location string) (d *Database, err error)
 
 // createTables runs definitions unless tableCheck succeeds.
 func (d *Database) createTables(ctx context.Context, tableCheck string, definitions []string) error {
+	defer d.watch.startOperation(true)()
 	if _, err := d.connections.ExecContext(ctx, tableCheck); err == nil {
 		return nil
 	}
@@ -138,9 +138,10 @@ func (d *Database) openPostgreSQL(ctx context.Context, location string) error {
 	}
 	// The driver sends UTF-8, but leaves the session in the encoding that the server chooses.
 	config.RuntimeParams["client_encoding"] = "UTF8"
-	d.connections, d.watch = stdlib.OpenDB(*config), startServerWatch(stdlib.OpenDB(*config))
+	d.connections, d.watch = startServerWatch(config)
 	var encoding string
 	err = d.watch.runWatched(ctx, func(ctx context.Context) error {
+		defer d.watch.startOperation(false)()
 		return d.connections.QueryRowContext(ctx, "SHOW server_encoding").Scan(&encoding)
 	})
 	// SQL_ASCII stores the bytes unchanged.

@@ -73,8 +73,10 @@ func (d *Database) loadProgress(ctx context.Context, source Source) (current pro
 	}
 	for {
 		var storedIdentity string
-		switch err := d.connections.QueryRowContext(ctx, "SELECT source, position, snapshot_cursor FROM cordon_progress WHERE collection = $1", query.Collection).
-			Scan(&storedIdentity, &current.position, &current.snapshotCursor); {
+		finishOperation := d.watch.startOperation(false)
+		err := d.connections.QueryRowContext(ctx, "SELECT source, position, snapshot_cursor FROM cordon_progress WHERE collection = $1", query.Collection).
+			Scan(&storedIdentity, &current.position, &current.snapshotCursor)
+		switch finishOperation(); {
 		case err == nil && storedIdentity != identity:
 			return current, fmt.Errorf("the database mirrors %q with %s, and this command has %s; use another database", query.Collection, storedIdentity, identity)
 		case !errors.Is(err, sql.ErrNoRows):
@@ -84,9 +86,11 @@ func (d *Database) loadProgress(ctx context.Context, source Source) (current pro
 		query.Limit = 1
 		page, err := source.Ledger.GetScanPage(ctx, query, source.Prefix)
 		if err == nil {
+			finishOperation = d.watch.startOperation(true)
 			err = d.runTransaction(ctx, func(transaction *sql.Tx) error {
 				return d.startCollection(ctx, transaction, query.Collection, identity, page.Position)
 			})
+			finishOperation()
 		}
 		if err != nil {
 			return current, err
@@ -206,6 +210,7 @@ func (d *Database) selectFeedPrefix(ctx context.Context, source Source) (string,
 	if failure, _ := errors.AsType[*client.QueryError](err); failure == nil || failure.Reason != client.ReasonUnauthorized || errors.Is(err, context.DeadlineExceeded) {
 		return "", err
 	}
+	defer d.watch.startOperation(true)()
 	hasEvents, err := hasRowsOfCollection(ctx, d.connections.QueryRowContext, "cordon_events", probe.Collection)
 	if hasEvents {
 		err = errors.New("this profile cannot see all purges that erase the stored events; use one that reads every key, or delete the collection's rows from cordon_events")
