@@ -5,9 +5,9 @@ usage: readers.py CORDON DIRECTORY [ROUND_TRIP_MS [WRITES_PER_SECOND [READER...]
 """
 import json, os, queue, shutil, socket, sqlite3, subprocess, sys, threading, time, urllib.request
 
-cordon, directory = sys.argv[1], sys.argv[2]
-round_trip_ms, write_rate = (int(value) for value in (sys.argv[3:5] + ["100", "30000"][len(sys.argv[3:5]):]))
 DURATION_S, KEY_COUNT, PRELOADED_COUNT = 20, 10, 2_000_000
+EXPORTED_LINE_BYTES = 330
+READERS = ("mirror", "watch", "gateway", "scan", "export", "mirror-snapshot")
 
 
 def start_thread(function, *arguments):
@@ -51,21 +51,25 @@ def count_markers(stream, marker, counts):
         counts[0] += data.count(marker)
 
 
-def start_reader(reader, profile_path):
+def start_reader(cordon, directory, reader, profile_path):
     """Returns the reader's process or None, and a function that returns the number of records that it has read."""
-    counts, database_path = [0], f"{directory}/mirror.db"
+    counts, database_path = [0], f"{directory}/{reader}.db"
     start = lambda *arguments: subprocess.Popen([cordon, *arguments, "--profile", profile_path], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
     if reader == "none":
         return None, lambda: 0
     if reader.startswith("mirror"):
         count_rows = lambda: sqlite3.connect(database_path).execute("SELECT max(rowid) FROM cordon_history").fetchone()[0] or 0
         return start("mirror", "maker", database_path, *(["--prefix", "document/"] if reader == "mirror-snapshot" else [])), count_rows
+    if reader == "export":
+        process = start("export", "maker", f"{directory}/export.jsonl")
+        # The file has no name until it is complete.
+        return process, lambda: int(open(f"/proc/{process.pid}/io").read().split()[3]) / EXPORTED_LINE_BYTES
     if reader == "gateway":
         process = start("gateway", "--listen", "127.0.0.1:8099", "--token-file", f"{directory}/token")
         time.sleep(1)
-        stream = urllib.request.urlopen(urllib.request.Request("http://127.0.0.1:8099/v1/collections/maker/feed?after=0", headers={"Authorization": "Bearer " + open(f"{directory}/token").read().strip()}))
+        stream = urllib.request.urlopen(urllib.request.Request("http://127.0.0.1:8099/v1/collections/maker/feed", headers={"Authorization": "Bearer " + open(f"{directory}/token").read().strip()}))
     else:
-        process = start(*{"watch": ["watch", "maker", "--after", "0"], "scan": ["scan", "maker", "document/"]}[reader])
+        process = start(*{"watch": ["watch", "maker"], "scan": ["scan", "maker", "document/"]}[reader])
         stream = process.stdout
     start_thread(count_markers, stream, b"document/{", counts)
     return process, lambda: counts[0]
@@ -77,7 +81,7 @@ def measure_reader(reader):
     mix = {"weight": 1, "operation": "insert", "collections": ["maker"], "keys": KEY_COUNT, "shard_span": 1, "value_bytes": 200, "distribution": {"kind": "uniform"}}
     workload = {
         "shards": 1, "f": 0, "g": 0, "h": 0, "initial_balance": 1, "clients": 64, "companies": ["maker"],
-        "collections": [{"name": "maker", "members": ["maker"], "records": PRELOADED_COUNT if reader in ("scan", "mirror-snapshot") else 1, "document_bytes": 200}],
+        "collections": [{"name": "maker", "members": ["maker"], "records": PRELOADED_COUNT if reader in ("scan", "export", "mirror-snapshot") else 1, "document_bytes": 200}],
         "phases": [{"name": "inserts", "duration_s": DURATION_S, "rate": write_rate / KEY_COUNT, "mix": [mix]}],
     }
     json.dump(workload, open(f"{directory}/workload.json", "w"))
@@ -88,7 +92,7 @@ def measure_reader(reader):
     for orderer in profile["orderers"] if round_trip_ms > 0 else []:
         orderer["address"] = start_proxy(orderer["address"])
     json.dump(profile, open(os.open(f"{directory}/distant.json", os.O_CREAT | os.O_WRONLY, 0o600), "w"))
-    process, count_records = start_reader(reader, f"{directory}/distant.json")
+    process, count_records = start_reader(cordon, directory, reader, f"{directory}/distant.json")
     writer = subprocess.Popen([cordon, "bench", "run", *flags, "--history", f"{directory}/history.zst"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
     time.sleep(DURATION_S / 4)
     first_count = count_records()
@@ -103,5 +107,8 @@ def measure_reader(reader):
 
 
 threading.excepthook = lambda _: None  # A proxy's connections end with their reader.
-for name in sys.argv[5:] or ["none", "watch", "scan", "gateway", "mirror", "mirror-snapshot"]:
-    measure_reader(name)
+if __name__ == "__main__":
+    cordon, directory = sys.argv[1], sys.argv[2]
+    round_trip_ms, write_rate = (int(value) for value in (sys.argv[3:5] + ["100", "30000"][len(sys.argv[3:5]):]))
+    for name in sys.argv[5:] or ["none", *READERS]:
+        measure_reader(name)

@@ -3,6 +3,7 @@
 
 A node's machine preloads and starts its node, and prints its use of resources once a second. With --empty-at, the first
 executor loses its data directory during the load. The first generator offers the load, and then reports and checks it.
+The last machine runs a reader of readers.py in each phase that has its name.
 """
 import argparse
 import json
@@ -11,6 +12,11 @@ import shutil
 import subprocess
 import time
 from pathlib import Path
+
+from readers import READERS, start_reader
+
+# A reader starts this long before its phase.
+READER_LEAD_S = 3
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("step", choices=["preload", "run"])
@@ -94,7 +100,25 @@ def run_generator() -> None:
         print(suffix, "exit code", exit_code, flush=True)
 
 
+def run_readers() -> None:
+    shutil.rmtree(arguments.state_directory, ignore_errors=True)
+    arguments.state_directory.mkdir(parents=True)
+    end_time = arguments.start_at
+    for phase in json.loads(arguments.workload.read_text())["phases"]:
+        start_time, end_time = end_time, end_time + phase["duration_s"]
+        if phase["name"] in READERS:
+            time.sleep(max(start_time - READER_LEAD_S - time.time(), 0))
+            process, count_records = start_reader(cordon, arguments.state_directory, phase["name"], deployment / "clients/maker/0.json")
+            time.sleep(max(start_time - time.time(), 0))
+            first_count = count_records()
+            time.sleep(max(end_time - time.time(), 0))
+            print(f"{phase['name']}: {(count_records() - first_count) / phase['duration_s']:.0f} records/s", flush=True)
+            process.kill()
+
+
 if node:
     preload_node() if arguments.step == "preload" else run_node()
 elif arguments.address == trial["generators"][0] and arguments.step == "run":
     run_generator()
+elif arguments.address == trial["checker"] and arguments.step == "run":
+    run_readers()
