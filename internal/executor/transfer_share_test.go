@@ -9,6 +9,7 @@ import (
 
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/sim/fastcrypto"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
 	"pinegate.example/cordon/internal/storage/records"
@@ -178,4 +179,34 @@ func (w *world) corruptFromPeer(faultyPeer, from ledger.NodeID, message *wire.Me
 		return proto.Equal(message, corrupted)
 	}
 	return true
+}
+
+// One page per round trip would take 100 ms for each MiB.
+func TestRecordsComeFromAllPeersWithoutRoundTripPerPage(t *testing.T) {
+	require.SkipIfShort(t)
+	const blockCount, valueBytes, roundTrip = 400, 100 << 10, 100 * time.Millisecond
+	w := newWorld(t, newFixture(fastcrypto.NewSuite(), 1, 16<<20, 0), 1, maker)
+	for range blockCount {
+		w.executeBlock(w.all, w.all.newRequest(newPut(formatDocumentKey(0), make([]byte, valueBytes))))
+	}
+	w.waitUntilIdle()
+	emptied, peers := getExecutorID(0, 0), []ledger.NodeID{getExecutorID(0, 1), getExecutorID(0, 2)}
+	byteCounts := map[ledger.NodeID]int{}
+	w.network.OnDeliver = func(from, _ *simnet.Host, message *wire.Message) bool {
+		byteCounts[from.GetID()] += message.GetExecutor().GetRecordPage().SizeVT()
+		return true
+	}
+	for _, peer := range peers {
+		w.setLinkDelay(peer, emptied, roundTrip)
+	}
+	w.stores[emptied] = memorykv.New()
+	start := w.network.GetElapsed()
+	w.network.FindHost(emptied).Restart()
+	p := w.findPipeline(emptied, w.all)
+	w.requireWithin(time.Minute, func() bool { return p.progress.height == w.all.header.Height })
+	elapsed, pageCount := w.network.GetElapsed()-start, (byteCounts[peers[0]]+byteCounts[peers[1]])>>20
+	if pageCount < 30 || elapsed > time.Duration(pageCount)*roundTrip*2/3 || min(byteCounts[peers[0]], byteCounts[peers[1]]) < pageCount<<20/4 {
+		t.Errorf("the peers sent %d and %d bytes in %v, expected similar shares in less than a round trip per page", byteCounts[peers[0]], byteCounts[peers[1]], elapsed)
+	}
+	w.checkAgainstModel()
 }

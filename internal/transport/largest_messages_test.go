@@ -138,6 +138,7 @@ func listLargestBetweenExecutors() []proto.Message {
 		// A page passes its limit of 1 MiB by at most one record.
 		&wire.RecentBlocks{Blocks: []*wire.RecentBlock{{Record: make([]byte, 1<<20)}, {Record: make([]byte, 2*ledger.MaxBlockBytes)}}},
 		&wire.RecordRequest{}, &wire.PartRequest{}, &wire.HeightRequest{}, &wire.LinkCheck{}, &wire.RecentBlocksRequest{},
+		&wire.StepListRequest{}, &wire.StepList{},
 	}
 }
 

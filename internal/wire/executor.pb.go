@@ -38,6 +38,8 @@ type ExecutorMessage struct {
 	//	*ExecutorMessage_LinkCheck
 	//	*ExecutorMessage_RecentBlocksRequest
 	//	*ExecutorMessage_RecentBlocks
+	//	*ExecutorMessage_StepListRequest
+	//	*ExecutorMessage_StepList
 	//	*ExecutorMessage_PartialValues
 	//	*ExecutorMessage_PartialRequest
 	Body          isExecutorMessage_Body `protobuf_oneof:"body"`
@@ -190,6 +192,24 @@ func (x *ExecutorMessage) GetRecentBlocks() *RecentBlocks {
 	return nil
 }
 
+func (x *ExecutorMessage) GetStepListRequest() *StepListRequest {
+	if x != nil {
+		if x, ok := x.Body.(*ExecutorMessage_StepListRequest); ok {
+			return x.StepListRequest
+		}
+	}
+	return nil
+}
+
+func (x *ExecutorMessage) GetStepList() *StepList {
+	if x != nil {
+		if x, ok := x.Body.(*ExecutorMessage_StepList); ok {
+			return x.StepList
+		}
+	}
+	return nil
+}
+
 func (x *ExecutorMessage) GetPartialValues() *PartialValues {
 	if x != nil {
 		if x, ok := x.Body.(*ExecutorMessage_PartialValues); ok {
@@ -264,6 +284,14 @@ type ExecutorMessage_RecentBlocks struct {
 	RecentBlocks *RecentBlocks `protobuf:"bytes,31,opt,name=recent_blocks,json=recentBlocks,proto3,oneof"`
 }
 
+type ExecutorMessage_StepListRequest struct {
+	StepListRequest *StepListRequest `protobuf:"bytes,36,opt,name=step_list_request,json=stepListRequest,proto3,oneof"`
+}
+
+type ExecutorMessage_StepList struct {
+	StepList *StepList `protobuf:"bytes,37,opt,name=step_list,json=stepList,proto3,oneof"`
+}
+
 type ExecutorMessage_PartialValues struct {
 	// Threshold decryption, within a cluster.
 	PartialValues *PartialValues `protobuf:"bytes,20,opt,name=partial_values,json=partialValues,proto3,oneof"`
@@ -296,6 +324,10 @@ func (*ExecutorMessage_LinkCheck) isExecutorMessage_Body() {}
 func (*ExecutorMessage_RecentBlocksRequest) isExecutorMessage_Body() {}
 
 func (*ExecutorMessage_RecentBlocks) isExecutorMessage_Body() {}
+
+func (*ExecutorMessage_StepListRequest) isExecutorMessage_Body() {}
+
+func (*ExecutorMessage_StepList) isExecutorMessage_Body() {}
 
 func (*ExecutorMessage_PartialValues) isExecutorMessage_Body() {}
 
@@ -1602,6 +1634,114 @@ func (x *RecentBlock) GetBundle() []byte {
 	return nil
 }
 
+// StepListRequest asks where the earliest position can stop among the blocks after lowest_height, through height.
+type StepListRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	LowestHeight  uint64                 `protobuf:"varint,2,opt,name=lowest_height,json=lowestHeight,proto3" json:"lowest_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StepListRequest) Reset() {
+	*x = StepListRequest{}
+	mi := &file_cordon_v1_executor_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StepListRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StepListRequest) ProtoMessage() {}
+
+func (x *StepListRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_executor_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StepListRequest.ProtoReflect.Descriptor instead.
+func (*StepListRequest) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *StepListRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *StepListRequest) GetLowestHeight() uint64 {
+	if x != nil {
+		return x.LowestHeight
+	}
+	return 0
+}
+
+// StepList answers a StepListRequest. Its sender stores every requested block after base.
+type StepList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's installed base, if it has one.
+	Base *Snapshot `protobuf:"bytes,1,opt,name=base,proto3" json:"base,omitempty"`
+	// The last block of each step after base, in descending order, without its position.
+	Ends          []*ChainPoint `protobuf:"bytes,2,rep,name=ends,proto3" json:"ends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StepList) Reset() {
+	*x = StepList{}
+	mi := &file_cordon_v1_executor_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StepList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StepList) ProtoMessage() {}
+
+func (x *StepList) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_executor_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StepList.ProtoReflect.Descriptor instead.
+func (*StepList) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *StepList) GetBase() *Snapshot {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+func (x *StepList) GetEnds() []*ChainPoint {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
 // PartRequest asks for part 0 of a genesis or a snapshot, its chunk list, or part 1+i, chunk i.
 type PartRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1616,7 +1756,7 @@ type PartRequest struct {
 
 func (x *PartRequest) Reset() {
 	*x = PartRequest{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[19]
+	mi := &file_cordon_v1_executor_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1768,7 @@ func (x *PartRequest) String() string {
 func (*PartRequest) ProtoMessage() {}
 
 func (x *PartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[19]
+	mi := &file_cordon_v1_executor_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1781,7 @@ func (x *PartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartRequest.ProtoReflect.Descriptor instead.
 func (*PartRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{19}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PartRequest) GetPart() uint32 {
@@ -1680,7 +1820,7 @@ type StatePart struct {
 
 func (x *StatePart) Reset() {
 	*x = StatePart{}
-	mi := &file_cordon_v1_executor_proto_msgTypes[20]
+	mi := &file_cordon_v1_executor_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1832,7 @@ func (x *StatePart) String() string {
 func (*StatePart) ProtoMessage() {}
 
 func (x *StatePart) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_executor_proto_msgTypes[20]
+	mi := &file_cordon_v1_executor_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1845,7 @@ func (x *StatePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatePart.ProtoReflect.Descriptor instead.
 func (*StatePart) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{20}
+	return file_cordon_v1_executor_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StatePart) GetPart() uint32 {
@@ -1747,7 +1887,7 @@ var File_cordon_v1_executor_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_executor_proto_rawDesc = "" +
 	"\n" +
-	"\x18cordon/v1/executor.proto\x12\tcordon.v1\x1a\x16cordon/v1/ledger.proto\x1a\x18cordon/v1/snapshot.proto\x1a\x1bcordon/v1/transaction.proto\"\xad\a\n" +
+	"\x18cordon/v1/executor.proto\x12\tcordon.v1\x1a\x16cordon/v1/ledger.proto\x1a\x18cordon/v1/snapshot.proto\x1a\x1bcordon/v1/transaction.proto\"\xab\b\n" +
 	"\x0fExecutorMessage\x12;\n" +
 	"\fslice_values\x18\x01 \x01(\v2\x16.cordon.v1.SliceValuesH\x00R\vsliceValues\x12>\n" +
 	"\rslice_request\x18\x02 \x01(\v2\x17.cordon.v1.SliceRequestH\x00R\fsliceRequest\x12K\n" +
@@ -1764,7 +1904,9 @@ const file_cordon_v1_executor_proto_rawDesc = "" +
 	"link_check\x18\n" +
 	" \x01(\v2\x14.cordon.v1.LinkCheckH\x00R\tlinkCheck\x12T\n" +
 	"\x15recent_blocks_request\x18\x1e \x01(\v2\x1e.cordon.v1.RecentBlocksRequestH\x00R\x13recentBlocksRequest\x12>\n" +
-	"\rrecent_blocks\x18\x1f \x01(\v2\x17.cordon.v1.RecentBlocksH\x00R\frecentBlocks\x12A\n" +
+	"\rrecent_blocks\x18\x1f \x01(\v2\x17.cordon.v1.RecentBlocksH\x00R\frecentBlocks\x12H\n" +
+	"\x11step_list_request\x18$ \x01(\v2\x1a.cordon.v1.StepListRequestH\x00R\x0fstepListRequest\x122\n" +
+	"\tstep_list\x18% \x01(\v2\x13.cordon.v1.StepListH\x00R\bstepList\x12A\n" +
 	"\x0epartial_values\x18\x14 \x01(\v2\x18.cordon.v1.PartialValuesH\x00R\rpartialValues\x12D\n" +
 	"\x0fpartial_request\x18\x15 \x01(\v2\x19.cordon.v1.PartialRequestH\x00R\x0epartialRequestB\x06\n" +
 	"\x04body\"\xa1\x01\n" +
@@ -1874,7 +2016,13 @@ const file_cordon_v1_executor_proto_rawDesc = "" +
 	"\x06blocks\x18\x02 \x03(\v2\x16.cordon.v1.RecentBlockR\x06blocks\"=\n" +
 	"\vRecentBlock\x12\x16\n" +
 	"\x06record\x18\x01 \x01(\fR\x06record\x12\x16\n" +
-	"\x06bundle\x18\x02 \x01(\fR\x06bundle\"X\n" +
+	"\x06bundle\x18\x02 \x01(\fR\x06bundle\"N\n" +
+	"\x0fStepListRequest\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12#\n" +
+	"\rlowest_height\x18\x02 \x01(\x04R\flowestHeight\"^\n" +
+	"\bStepList\x12'\n" +
+	"\x04base\x18\x01 \x01(\v2\x13.cordon.v1.SnapshotR\x04base\x12)\n" +
+	"\x04ends\x18\x02 \x03(\v2\x15.cordon.v1.ChainPointR\x04ends\"X\n" +
 	"\vPartRequest\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1d\n" +
@@ -1900,7 +2048,7 @@ func file_cordon_v1_executor_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_executor_proto_rawDescData
 }
 
-var file_cordon_v1_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_cordon_v1_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_cordon_v1_executor_proto_goTypes = []any{
 	(*ExecutorMessage)(nil),     // 0: cordon.v1.ExecutorMessage
 	(*PartialValues)(nil),       // 1: cordon.v1.PartialValues
@@ -1921,11 +2069,15 @@ var file_cordon_v1_executor_proto_goTypes = []any{
 	(*RecentBlocksRequest)(nil), // 16: cordon.v1.RecentBlocksRequest
 	(*RecentBlocks)(nil),        // 17: cordon.v1.RecentBlocks
 	(*RecentBlock)(nil),         // 18: cordon.v1.RecentBlock
-	(*PartRequest)(nil),         // 19: cordon.v1.PartRequest
-	(*StatePart)(nil),           // 20: cordon.v1.StatePart
-	(*Value)(nil),               // 21: cordon.v1.Value
-	(*SnapshotSchedule)(nil),    // 22: cordon.v1.SnapshotSchedule
-	(*StableCheckpoint)(nil),    // 23: cordon.v1.StableCheckpoint
+	(*StepListRequest)(nil),     // 19: cordon.v1.StepListRequest
+	(*StepList)(nil),            // 20: cordon.v1.StepList
+	(*PartRequest)(nil),         // 21: cordon.v1.PartRequest
+	(*StatePart)(nil),           // 22: cordon.v1.StatePart
+	(*Value)(nil),               // 23: cordon.v1.Value
+	(*SnapshotSchedule)(nil),    // 24: cordon.v1.SnapshotSchedule
+	(*StableCheckpoint)(nil),    // 25: cordon.v1.StableCheckpoint
+	(*Snapshot)(nil),            // 26: cordon.v1.Snapshot
+	(*ChainPoint)(nil),          // 27: cordon.v1.ChainPoint
 }
 var file_cordon_v1_executor_proto_depIdxs = []int32{
 	3,  // 0: cordon.v1.ExecutorMessage.slice_values:type_name -> cordon.v1.SliceValues
@@ -1933,27 +2085,31 @@ var file_cordon_v1_executor_proto_depIdxs = []int32{
 	6,  // 2: cordon.v1.ExecutorMessage.slice_probe_answer:type_name -> cordon.v1.SliceProbeAnswer
 	14, // 3: cordon.v1.ExecutorMessage.record_request:type_name -> cordon.v1.RecordRequest
 	15, // 4: cordon.v1.ExecutorMessage.record_page:type_name -> cordon.v1.RecordPage
-	19, // 5: cordon.v1.ExecutorMessage.part_request:type_name -> cordon.v1.PartRequest
-	20, // 6: cordon.v1.ExecutorMessage.state_part:type_name -> cordon.v1.StatePart
+	21, // 5: cordon.v1.ExecutorMessage.part_request:type_name -> cordon.v1.PartRequest
+	22, // 6: cordon.v1.ExecutorMessage.state_part:type_name -> cordon.v1.StatePart
 	12, // 7: cordon.v1.ExecutorMessage.height_request:type_name -> cordon.v1.HeightRequest
 	13, // 8: cordon.v1.ExecutorMessage.height_report:type_name -> cordon.v1.HeightReport
 	11, // 9: cordon.v1.ExecutorMessage.link_check:type_name -> cordon.v1.LinkCheck
 	16, // 10: cordon.v1.ExecutorMessage.recent_blocks_request:type_name -> cordon.v1.RecentBlocksRequest
 	17, // 11: cordon.v1.ExecutorMessage.recent_blocks:type_name -> cordon.v1.RecentBlocks
-	1,  // 12: cordon.v1.ExecutorMessage.partial_values:type_name -> cordon.v1.PartialValues
-	2,  // 13: cordon.v1.ExecutorMessage.partial_request:type_name -> cordon.v1.PartialRequest
-	21, // 14: cordon.v1.ValueList.values:type_name -> cordon.v1.Value
-	9,  // 15: cordon.v1.BlockRecord.writes:type_name -> cordon.v1.RecordWrite
-	8,  // 16: cordon.v1.BlockRecord.queries:type_name -> cordon.v1.StoredQueries
-	22, // 17: cordon.v1.BlockRecord.snapshots:type_name -> cordon.v1.SnapshotSchedule
-	23, // 18: cordon.v1.HeightReport.checkpoint:type_name -> cordon.v1.StableCheckpoint
-	14, // 19: cordon.v1.RecordPage.request:type_name -> cordon.v1.RecordRequest
-	18, // 20: cordon.v1.RecentBlocks.blocks:type_name -> cordon.v1.RecentBlock
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	19, // 12: cordon.v1.ExecutorMessage.step_list_request:type_name -> cordon.v1.StepListRequest
+	20, // 13: cordon.v1.ExecutorMessage.step_list:type_name -> cordon.v1.StepList
+	1,  // 14: cordon.v1.ExecutorMessage.partial_values:type_name -> cordon.v1.PartialValues
+	2,  // 15: cordon.v1.ExecutorMessage.partial_request:type_name -> cordon.v1.PartialRequest
+	23, // 16: cordon.v1.ValueList.values:type_name -> cordon.v1.Value
+	9,  // 17: cordon.v1.BlockRecord.writes:type_name -> cordon.v1.RecordWrite
+	8,  // 18: cordon.v1.BlockRecord.queries:type_name -> cordon.v1.StoredQueries
+	24, // 19: cordon.v1.BlockRecord.snapshots:type_name -> cordon.v1.SnapshotSchedule
+	25, // 20: cordon.v1.HeightReport.checkpoint:type_name -> cordon.v1.StableCheckpoint
+	14, // 21: cordon.v1.RecordPage.request:type_name -> cordon.v1.RecordRequest
+	18, // 22: cordon.v1.RecentBlocks.blocks:type_name -> cordon.v1.RecentBlock
+	26, // 23: cordon.v1.StepList.base:type_name -> cordon.v1.Snapshot
+	27, // 24: cordon.v1.StepList.ends:type_name -> cordon.v1.ChainPoint
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_executor_proto_init() }
@@ -1977,6 +2133,8 @@ func file_cordon_v1_executor_proto_init() {
 		(*ExecutorMessage_LinkCheck)(nil),
 		(*ExecutorMessage_RecentBlocksRequest)(nil),
 		(*ExecutorMessage_RecentBlocks)(nil),
+		(*ExecutorMessage_StepListRequest)(nil),
+		(*ExecutorMessage_StepList)(nil),
 		(*ExecutorMessage_PartialValues)(nil),
 		(*ExecutorMessage_PartialRequest)(nil),
 	}
@@ -1986,7 +2144,7 @@ func file_cordon_v1_executor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_executor_proto_rawDesc), len(file_cordon_v1_executor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,6 +54,7 @@ func (r *Replica) FetchState(c CatchUp, done func(isCommitted bool)) {
 	r.isFetching, r.isOutdated = true, c.isOutdated
 	r.finishCatchUp = func(isCommitted bool) {
 		r.isFetching, r.isSearching, r.transferCost, r.survey, r.replaceableLogCost = false, false, nil, nil, 0
+		r.hasUsedStepList = r.hasUsedStepList && !isCommitted
 		done(isCommitted)
 	}
 	r.probeCheckpoint(c, storeReports{})
@@ -231,7 +232,11 @@ func (r *Replica) fetchLastRecords(c CatchUp, span recordSpan, baseLogCost uint6
 func (r *Replica) fetchRecords(span recordSpan, sink RecordSink, avoidedPeers []ledger.NodeID, done func(finished *recordTransfer)) *recordTransfer {
 	t := &recordTransfer{scope: r.scope, priority: fetch.PriorityCatchUp, span: span, sink: sink, runPageJob: r.scope.runJob, avoidedPeers: avoidedPeers}
 	t.done = func() { done(t) }
-	t.isObsolete = func() bool { return t.isPrunedAtPeer && (r.isSearching || r.isOutdated()) }
+	// A step list does not show that the peers can still read each record, whereas the survey of the next attempt does.
+	followsStepList := r.hasUsedStepList
+	t.isObsolete = func() bool {
+		return t.isPrunedAtPeer && (r.isSearching || r.isOutdated()) || followsStepList && len(t.lackingPeers) == len(r.scope.peers)
+	}
 	t.abandon = func() { r.retryTimer.Reset(snapshotRetryDelay) }
 	t.startFetching()
 	return t

@@ -9,6 +9,7 @@
 //	origin_search.go  finds an earlier base or the genesis to start from, if no peer has the certified base
 //	replacement.go  ends a slow transfer of records once a later snapshot is cheaper
 //	steps.go  stores the records of a long transfer in the order in which a retention deletes them
+//	step_list.go  learns the ends of those steps from the peers, if all agree
 //	history.go    fetches the block records before that snapshot, in the background
 //	space.go      sums and reserves the disk space that all collections still need
 //	parts.go      copies chunks, and records.go block records

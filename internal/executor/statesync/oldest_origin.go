@@ -58,21 +58,32 @@ func (r *Replica) continueFromOldestOrigin(c CatchUp, certified *wire.Snapshot) 
 		scope: r.scope, priority: fetch.PriorityCatchUp, span: recordSpan{baseHeight: storedHeight, lastHeight: c.CheckpointHeight},
 		sink: survey, runPageJob: r.scope.runJob,
 	}
-	t.done = func() {
-		survey.lowestHeight, r.survey = t.verified.height, survey
+	finishSurvey := func(lowestHeight uint64, isUnanimous bool) {
+		survey.lowestHeight, r.survey = lowestHeight, survey
 		switch {
 		case survey.lowestHeight > storedHeight:
-			r.fetchOldestBase(c, survey.listBases(certified), len(t.lackingPeers) == len(r.scope.peers))
+			r.fetchOldestBase(c, survey.listBases(certified), isUnanimous)
 		case c.LacksGenesis:
 			r.fetchOldestBase(c, survey.listBases(certified), r.refusedOrigins[genesisHeight])
 		default:
 			r.skipSnapshot(c)
 		}
 	}
+	t.done = func() { finishSurvey(t.verified.height, len(t.lackingPeers) == len(r.scope.peers)) }
 	// A silent peer may have the records, so only answers end the survey.
 	t.isObsolete = func() bool { return t.isPrunedAtPeer || len(t.lackingPeers) == len(r.scope.peers) }
 	t.abandon = t.done
-	t.startFetching()
+	r.fetchStepList(t.span, func(list *wire.StepList) {
+		// A list has only the installed base, whereas peers that have lost their genesis may supply any certified one.
+		if list == nil || list.Base.GetHeight() > certified.Height || list.Base == nil && c.LacksGenesis {
+			t.startFetching()
+			return
+		}
+		if survey.ends = listStepEnds(list); list.Base != nil {
+			survey.bases = []*wire.Snapshot{list.Base}
+		}
+		finishSurvey(max(storedHeight, list.Base.GetHeight()), true)
+	})
 }
 
 // fetchOldestBase continues from the first of bases that is not abandoned. isUnanimous is true if every peer has refused what precedes them.

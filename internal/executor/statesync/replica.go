@@ -68,6 +68,8 @@ type Replica struct {
 	stepSearchHeight uint64
 	// survey is set once the running FetchState has completed one.
 	survey *historySurvey
+	// hasUsedStepList is true from an agreed wire.StepList until a FetchState commits. A later attempt then fetches every record twice.
+	hasUsedStepList bool
 	// transferCost is nil unless a FetchState is running, and has read the record of its checkpoint.
 	transferCost *transferCost
 	// finishCatchUp ends the current FetchState. retryTimer calls it after an abandoned snapshot.

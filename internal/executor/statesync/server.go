@@ -80,6 +80,11 @@ func (s *server) addRequest(reader *peerReader, message *wire.Message) {
 		job.buildAnswer = func() (*wire.ExecutorMessage, int, error) {
 			return reader.loadRecentBlocks(firstHeight, blockCount, storedHeight)
 		}
+	} else if r := message.GetExecutor().GetStepListRequest(); r != nil {
+		height, lowestHeight, storedHeight := r.Height, r.LowestHeight, reader.replica.storedHeight
+		job.buildAnswer = func() (*wire.ExecutorMessage, int, error) {
+			return reader.loadStepList(height, lowestHeight, storedHeight)
+		}
 	} else {
 		// The chunk of a snapshot can take many steps, for which block records must not wait.
 		priority = fetch.PriorityHistory

@@ -51,8 +51,8 @@ func (s *Service) HandleMessage(from ledger.NodeID, message *wire.Message) (isHa
 		return true
 	}
 	body := message.GetExecutor()
-	isRecentRequest := body.GetRecentBlocksRequest() != nil && s.env.GetWireVersion(from) >= wire.Version5
-	if body.GetRecordRequest() == nil && body.GetPartRequest() == nil && !isRecentRequest {
+	isVersion5Request := (body.GetRecentBlocksRequest() != nil || body.GetStepListRequest() != nil) && s.env.GetWireVersion(from) >= wire.Version5
+	if body.GetRecordRequest() == nil && body.GetPartRequest() == nil && !isVersion5Request {
 		return false
 	}
 	for _, r := range s.replicas {

@@ -13,7 +13,7 @@ import (
 
 // Records can be verified only in descending order, and a base frees only a prefix of the value log. Records that a transfer
 // stored in that order would all stay until a base passes the newest. A transfer across steps of the horizon therefore
-// fetches the records twice: first to verify the end of each step, and then to store the steps in ascending order.
+// stores the steps in ascending order. Unless all peers list the same ends of steps, it first fetches every record to verify those.
 
 // spanSink is a RecordSink for a span that may end below the stable checkpoint. It commits nothing.
 type spanSink struct {
@@ -81,9 +81,15 @@ func (r *Replica) fetchSteps(span recordSpan, sink RecordSink, done func(*record
 	}
 	if r.survey != nil && r.survey.lowestHeight <= span.baseHeight {
 		fetchEachStep(r.survey.ends)
-	} else {
-		r.fetchRecords(searched, steps, nil, func(*recordTransfer) { fetchEachStep(steps.ends) })
+		return
 	}
+	r.fetchStepList(searched, func(list *wire.StepList) {
+		if list != nil && list.Base.GetHeight() <= searched.baseHeight {
+			fetchEachStep(listStepEnds(list))
+		} else {
+			r.fetchRecords(searched, steps, nil, func(*recordTransfer) { fetchEachStep(steps.ends) })
+		}
+	})
 }
 
 func (r *Replica) fetchRemainingSteps(span recordSpan, ends []chainCursor, sink RecordSink, done func(*recordTransfer)) {

@@ -161,6 +161,9 @@ func installCorruptTransfer(n *Node) {
 		} else if recent != nil && n.Random.IntN(2) == 0 {
 			data = recent.Digests
 		}
+		if ends := message.GetExecutor().GetStepList().GetEnds(); len(ends) > 0 {
+			data = drawElement(n.Random, ends...).Digest
+		}
 		if len(data) > 0 {
 			n.RecordAct()
 			data[n.Random.IntN(len(data))] ^= 1
@@ -213,6 +216,9 @@ func installFalseRequests(n *Node) {
 			}}},
 			&wire.ExecutorMessage{Body: &wire.ExecutorMessage_RecentBlocksRequest{RecentBlocksRequest: &wire.RecentBlocksRequest{
 				FirstHeight: drawNumber(), BlockCount: uint32(drawNumber()),
+			}}},
+			&wire.ExecutorMessage{Body: &wire.ExecutorMessage_StepListRequest{StepListRequest: &wire.StepListRequest{
+				Height: drawNumber(), LowestHeight: drawNumber(),
 			}}},
 			&wire.ExecutorMessage{Body: &wire.ExecutorMessage_RecordRequest{RecordRequest: &wire.RecordRequest{
 				Height: drawNumber(), Offset: drawNumber(), LowestHeight: drawNumber(),
