@@ -27,6 +27,7 @@ parser.add_argument("--state-directory", type=Path, required=True)
 parser.add_argument("--output-prefix", help="the start of the paths of this run's files")
 parser.add_argument("--start-at", type=int, help="Unix seconds; allow 20 s")
 parser.add_argument("--empty-at", type=int, help="seconds after the start")
+parser.add_argument("--drain-s", type=int, default=15, help="how long the nodes run after the last phase")
 parser.add_argument("--generator", type=Path, help="the program that offers the load, if not the trial's")
 arguments = parser.parse_args()
 trial, cordon = json.loads((arguments.trial_directory / "trial.json").read_text()), arguments.trial_directory / "cordon"
@@ -77,7 +78,7 @@ def run_node() -> None:
     process, empty_at = start_node(), arguments.empty_at if node.endswith("executor0") else None
     end_time = arguments.start_at + sum(phase["duration_s"] for phase in json.loads(arguments.workload.read_text())["phases"])
     with open(f"{arguments.output_prefix}.samples.jsonl", "w", buffering=1) as samples:
-        while time.time() < end_time + 10 and process.poll() is None:
+        while time.time() < end_time and process.poll() is None:
             if empty_at and time.time() >= arguments.start_at + empty_at:
                 process.kill()
                 process.wait()
@@ -85,6 +86,8 @@ def run_node() -> None:
                 process, empty_at = start_node(), None
             time.sleep(1)
             print(json.dumps(take_sample(process.pid)), file=samples)
+    time.sleep(arguments.drain_s)
+    process.kill()
 
 
 def run_generator() -> None:

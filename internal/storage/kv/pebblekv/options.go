@@ -48,6 +48,8 @@ type Options struct {
 	// levelZeroDepth is how many overlapping flushes accumulate before they are compacted.
 	// Each adds a bloom filter to a read, and divides the rewriting of the next level.
 	levelZeroDepth int
+	// firstLevelBytes bounds the level that takes those flushes. The size of a table doubles with each level, from minTableBytes.
+	firstLevelBytes, minTableBytes int64
 	// blobValueBytes is the size from which a value goes to a blob file.
 	blobValueBytes int
 }
@@ -60,13 +62,17 @@ func LogOptions() Options {
 		MemTableBytes:  8 << 20,
 		blockBytes:     32 << 10,
 		blobValueBytes: 512,
-		levelZeroDepth: 2,
+		// A flush has about 1 MB that stays, and extends several ranges of keys for each collection. Larger tables, or a larger
+		// first level, would be rewritten for each few such flushes. See journal/orderer-writes.md.
+		levelZeroDepth:  12,
+		firstLevelBytes: 8 << 20,
+		minTableBytes:   512 << 10,
 	}
 }
 
 // RecordOptions suits an executor, whose records are in the files of GetFiles: a few small entries.
 func RecordOptions() Options {
-	return Options{CacheBytes: 8 << 20, MemTableBytes: 1 << 20, blockBytes: 4 << 10, levelZeroDepth: 2}
+	return Options{CacheBytes: 8 << 20, MemTableBytes: 1 << 20, blockBytes: 4 << 10, levelZeroDepth: 2, firstLevelBytes: 64 << 20, minTableBytes: 4 << 20}
 }
 
 // buildPebbleOptions returns the settings that determine table layout and
@@ -83,6 +89,7 @@ func (o Options) buildPebbleOptions() *pebble.Options {
 		// Pebble compacts at half of this many sublevels.
 		L0CompactionThreshold: 2 * o.levelZeroDepth,
 		L0StopWritesThreshold: 48,
+		LBaseMaxBytes:         o.firstLevelBytes,
 		MaxOpenFiles:          8192,
 		// A nil FS would add Pebble's disk health checks, which poll.
 		FS: vfs.Default,
@@ -105,7 +112,7 @@ func (o Options) buildPebbleOptions() *pebble.Options {
 			FilterPolicy: bloom.FilterPolicy(bloomBitsPerKey),
 			Compression:  func() *sstable.CompressionProfile { return sstable.NoCompression },
 		}
-		options.TargetFileSizes[level] = min(int64(4<<20)<<level, maxTableBytes)
+		options.TargetFileSizes[level] = min(o.minTableBytes<<level, maxTableBytes)
 	}
 	if o.DisablesCompactions {
 		options.DisableAutomaticCompactions, options.L0StopWritesThreshold = true, math.MaxInt32
