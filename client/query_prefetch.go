@@ -36,6 +36,8 @@ type pagePrefetcher struct {
 	timer         *time.Timer
 	interval      time.Duration
 	lastStartTime time.Time
+	// spreadInterval divides one round trip among the last predicted ranges. A feed that needs few pages then sends no bursts.
+	spreadInterval time.Duration
 	// lastHorizon and lastByteCount are those of the last page that arrived.
 	lastHorizon   uint64
 	lastByteCount int
@@ -142,7 +144,7 @@ func (p *pagePrefetcher) startPages() {
 		if page.cancel != nil {
 			continue
 		}
-		if delay := p.interval - time.Since(p.lastStartTime); index > 0 && delay > 0 {
+		if delay := max(p.interval, p.spreadInterval) - time.Since(p.lastStartTime); index > 0 && delay > 0 {
 			p.startTimer(delay)
 			return
 		}
@@ -167,6 +169,7 @@ func (p *pagePrefetcher) startTimer(delay time.Duration) {
 
 // fetchPage completes page, and adds the predictions that follow from it.
 func (p *pagePrefetcher) fetchPage(ctx context.Context, page *prefetchedPage) {
+	startTime := time.Now()
 	answer, err := p.fetchAnswer(ctx, page.request)
 	var predicted []*prefetchedPage
 	if err == nil {
@@ -184,6 +187,9 @@ func (p *pagePrefetcher) fetchPage(ctx context.Context, page *prefetchedPage) {
 	close(page.done)
 	if index := slices.Index(p.pages, page); index >= 0 && err == nil {
 		p.adaptInterval(answer.Page.Horizon, len(predicted) > 0 && page.byteCount < query.PageWork/2)
+		if len(predicted) > 1 {
+			p.spreadInterval = min(time.Since(startTime)/time.Duration(len(predicted)+1), maxPageInterval)
+		}
 		p.lastByteCount, p.pages = page.byteCount, slices.Insert(p.pages, index+1, predicted...)
 		p.truncatePages(2 * p.maxPageCount)
 		p.startPages()

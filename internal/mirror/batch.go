@@ -42,6 +42,8 @@ type batch struct {
 	// purges has the position through which each key is purged.
 	purges    map[string]uint64
 	byteCount int
+	// lastPosition is that of the last change.
+	lastPosition uint64
 }
 
 func newBatch(source Source) *batch {

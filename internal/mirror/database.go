@@ -165,7 +165,9 @@ func (d *Database) openSQLite(path string) error {
 		return fmt.Errorf("open %s: %w", file.Name(), err)
 	}
 	// A power loss can then undo the last SQL transactions, with their progress.
-	const settings = "_pragma=busy_timeout(60000)&_pragma=journal_mode(WAL)&_pragma=synchronous(NORMAL)&_pragma=cache_size(-65536)&_txlock=immediate"
+	// The cache and the log each hold 256 MiB, so that a page of an index is copied to the file once for several batches.
+	const settings = "_pragma=busy_timeout(60000)&_pragma=journal_mode(WAL)&_pragma=synchronous(NORMAL)&_txlock=immediate" +
+		"&_pragma=cache_size(-262144)&_pragma=wal_autocheckpoint(65536)"
 	if d.connections, err = sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path, RawQuery: settings}).String()); err == nil {
 		d.eraser = &sqliteEraser{connections: d.connections}
 		d.eraser.checkpointer, err = sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path}).String())

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"iter"
 	"strings"
 	"time"
 
@@ -16,13 +17,10 @@ import (
 )
 
 const (
-	// A batch ends at maxBatchBytes, counting rowChargeBytes for each record and event.
-	maxBatchBytes  = 4 << 20
-	rowChargeBytes = 128
-	// maxQueuedChanges lets the feed be read while a batch is written.
-	maxQueuedChanges = 128
-	// batchDelay is how long a batch waits for its next change.
-	batchDelay = 2 * time.Millisecond
+	// A batch ends at one of these sizes, counting rowChargeBytes for each record and event. The keys of a feed are in no order, so a
+	// large batch rewrites fewer pages of the indexes for each of them.
+	maxSnapshotBatchBytes, maxFeedBatchBytes = 4 << 20, 16 << 20
+	rowChargeBytes                           = 128
 	// A snapshot's cursor is lastKeyPrefix and its last stored key in hexadecimal. Any other is that of a client.Page, which v0.4.0 stores.
 	lastKeyPrefix = "after "
 	// progressInterval bounds what a mirror whose prefix rarely matches reads again after a restart.
@@ -142,7 +140,7 @@ func (d *Database) copySnapshot(ctx context.Context, source Source, current prog
 		if err != nil {
 			return current, err
 		}
-		if b.addRecord(record); b.byteCount < maxBatchBytes {
+		if b.addRecord(record); b.byteCount < maxSnapshotBatchBytes {
 			continue
 		}
 		next := progress{current.position, sql.NullString{String: lastKeyPrefix + hex.EncodeToString([]byte(record.Key)), Valid: true}}
@@ -162,34 +160,27 @@ func (d *Database) followFeed(ctx context.Context, source Source, current progre
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	source.Query.ProgressInterval = progressInterval
-	changes, feed := make(chan client.Change, maxQueuedChanges), source.Ledger.Watch(ctx, source.Query, feedPrefix, current.position)
-	group.Go(func() error {
-		for change, err := range feed {
-			if err != nil {
-				return err
-			}
-			select {
-			case changes <- change:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-		close(changes)
-		return nil
-	})
+	batches, feed := make(chan *batch, 1), source.Ledger.Watch(ctx, source.Query, feedPrefix, current.position)
+	group.Go(func() error { return fillBatches(ctx, source, feed, batches) })
 	group.Go(func() error {
 		for isComplete := false; ; {
 			erasureDue, err := d.eraser.erasePurgedValues(ctx, !isComplete)
 			if err != nil || isComplete {
 				return err
 			}
-			b, next := newBatch(source), progress{}
-			if next.position, isComplete = b.collectChanges(ctx, changes, erasureDue); isComplete {
-				next.position = *source.Query.At
-			} else if b.byteCount == 0 && ctx.Err() == nil {
+			var b *batch
+			select {
+			case b = <-batches:
+			case <-erasureDue:
 				continue
+			case <-ctx.Done():
+				return ctx.Err()
 			}
-			// After the end of ctx, this fails before it writes anything.
+			if isComplete = b == nil; isComplete {
+				b = newBatch(source)
+				b.lastPosition = *source.Query.At
+			}
+			next := progress{position: b.lastPosition}
 			if err := d.commitBatch(ctx, b, current, next); err != nil {
 				return err
 			}
@@ -197,6 +188,36 @@ func (d *Database) followFeed(ctx context.Context, source Source, current progre
 		}
 	})
 	return group.Wait()
+}
+
+// fillBatches adds each change to the batch that waits in batches, so the batches grow while the database is behind.
+// It closes batches at the end of feed.
+func fillBatches(ctx context.Context, source Source, feed iter.Seq2[client.Change, error], batches chan *batch) error {
+	isFull := false
+	for change, err := range feed {
+		if err != nil {
+			return err
+		}
+		var b *batch
+		if !isFull {
+			select {
+			case b = <-batches:
+			default:
+			}
+		}
+		if b == nil {
+			b = newBatch(source)
+		}
+		b.addChange(change)
+		b.lastPosition, isFull = change.ID.Position, b.byteCount >= maxFeedBatchBytes
+		select {
+		case batches <- b:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	close(batches)
+	return nil
 }
 
 // selectFeedPrefix returns the empty prefix, whose feed has every purge. A client that may not read it gets no events either.
@@ -216,27 +237,4 @@ func (d *Database) selectFeedPrefix(ctx context.Context, source Source) (string,
 		err = errors.New("this profile cannot see all purges that erase the stored events; use one that reads every key, or delete the collection's rows from cordon_events")
 	}
 	return source.Prefix, err
-}
-
-// collectChanges waits for a change, and adds it and those that follow at once. It returns the last one's position.
-// The wait also ends at deadline, which may be nil.
-func (b *batch) collectChanges(ctx context.Context, changes <-chan client.Change, deadline <-chan time.Time) (position uint64, isClosed bool) {
-	pause := time.NewTimer(batchDelay)
-	for pause.Stop(); b.byteCount < maxBatchBytes; pause.Reset(batchDelay) {
-		select {
-		case change, isOpen := <-changes:
-			if !isOpen {
-				return position, true
-			}
-			b.addChange(change)
-			position = change.ID.Position
-		case <-pause.C:
-			return position, false
-		case <-deadline:
-			return position, false
-		case <-ctx.Done():
-			return position, false
-		}
-	}
-	return position, false
 }
