@@ -67,7 +67,7 @@ The cost in throughput is not measured.
 A second run of 30 minutes, at bd12cbb on 32 busy cores, profiled one executor. Its resident memory went from 321 MiB in minute 3 to 533 in minute 30. The live heap grew by 67 MiB
 from minute 9 to minute 27, and 62 of those were index blocks and filter pages in the table cache. That is more than all live tables hold: every base replaces the tables of the
 previous one, and the cache evicts only when it is full. The growth therefore ends at the cache's bound, 192 MiB by default, which the collector doubles. We did not run it to that plateau.
-Removing a table's parts when it is closed needs another structure than the cache's queue, and was not built (`TestKnownBugCacheKeepsPartsOfClosedTables`).
+The parts of a replaced run have since been removed at once, by one pass over the cache's queue (`TestCacheKeepsNoPartOfReleasedTable`).
 The value log stayed at 180 to 253 MiB, and the base grew by 1.1 MiB a minute. The orderer stayed at 268 MiB of memory. Emptied, the executor was ready after 7.0 s with 288 MiB,
 and the orderer after 5.2 s with 151.
 

@@ -135,7 +135,24 @@ func (c *collection) publishView(v view) {
 	for _, run := range v.runs {
 		v.maxRunPosition = max(v.maxRunPosition, run.MaxPosition)
 	}
-	c.view.Store(&v)
+	kept := v.listTableRuns()
+	for _, tables := range c.view.Swap(&v).listTableRuns() {
+		if !slices.ContainsFunc(kept, func(other table.Run) bool { return other[0] == tables[0] }) {
+			tables.ReleaseCachedParts()
+		}
+	}
+}
+
+// listTableRuns omits the empty ones. v may be nil.
+func (v *view) listTableRuns() []table.Run {
+	if v == nil {
+		return nil
+	}
+	runs := []table.Run{v.snapshotTables}
+	for _, run := range v.runsAndGenesis {
+		runs = append(runs, run.tables)
+	}
+	return slices.DeleteFunc(runs, func(tables table.Run) bool { return len(tables) == 0 })
 }
 
 // loadOffset returns the offset that the kv.Store has for the collection under kind, or 0.

@@ -1,25 +1,22 @@
 package table
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 
 	"pinegate.example/cordon/internal/require"
 )
 
-// Each base of a retention replaces all tables of the previous one.
-func TestKnownBugCacheKeepsPartsOfClosedTables(t *testing.T) {
+func TestCacheKeepsNoPartOfReleasedTable(t *testing.T) {
 	content, cache := encodeTable(t, drawEntries(rand.New(rand.NewPCG(1, 2)), 2000), true), NewCache(1<<20)
-	replaceTable := func() (cachedBytes int) {
-		table := require.Value(openContent(content, cache))
-		require.Value(table.loadIndexBlock(0))
-		defer func() { require.NoError(t, table.GetFile().Close()) }()
-		return cache.usedBytes
+	kept, released := require.Value(openContent(content, cache)), require.Value(openContent(content, cache))
+	require.Value(kept.loadIndexBlock(0))
+	expectedBytes := cache.usedBytes
+	require.Value(released.loadIndexBlock(0))
+	Run{released}.ReleaseCachedParts()
+	// A reader may still have the table.
+	require.Value(released.loadIndexBlock(0))
+	if cache.usedBytes != expectedBytes || released.indexBlocks[0].Load() != nil || kept.indexBlocks[0].Load() == nil {
+		t.Errorf("the cache has %d bytes in %d parts, expected only the %d of the other table", cache.usedBytes, len(cache.parts), expectedBytes)
 	}
-	var violation error
-	if firstBytes, secondBytes := replaceTable(), replaceTable(); secondBytes > firstBytes {
-		violation = fmt.Errorf("usedBytes grew from %d to %d with one open table", firstBytes, secondBytes)
-	}
-	require.ExpectFailure(t, violation, "usedBytes grew")
 }

@@ -147,6 +147,6 @@ func (t *Table) loadFilterBlock(f *filter, hash uint64) (*filterBlock, error) {
 	}
 	page := new(filterPage)
 	copy(page[:], payload)
-	f.pages[offset/filterPageBytes].fill(t.cache, page, filterPageBytes)
+	f.pages[offset/filterPageBytes].fill(t, page, filterPageBytes)
 	return (*filterBlock)(page[offset%filterPageBytes:]), nil
 }

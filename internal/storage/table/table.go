@@ -10,10 +10,11 @@ import (
 
 // Table is an open table. It is safe for concurrent use.
 type Table struct {
-	file     files.File
-	size     int64
-	cache    *Cache
-	firstKey []byte
+	file       files.File
+	size       int64
+	cache      *Cache
+	cacheOwner *cacheOwner
+	firstKey   []byte
 	// last has no value.
 	last kv.Entry
 	root *indexBlock
@@ -24,7 +25,7 @@ type Table struct {
 
 // Open reads the root index of the table in file.
 func Open(file files.File, cache *Cache) (*Table, error) {
-	t := &Table{file: file, size: file.GetSize(), cache: cache}
+	t := &Table{file: file, size: file.GetSize(), cache: cache, cacheOwner: &cacheOwner{}}
 	payload, err := t.readFrame(frameHandle{t.size - footerFrameBytes, footerFrameBytes})
 	if err != nil {
 		return nil, err
@@ -101,7 +102,7 @@ func (t *Table) loadIndexBlock(index int) (block *indexBlock, err error) {
 	}
 	frame := t.root.getFrame(index)
 	if block, err = t.readIndexBlock(frame); err == nil {
-		t.indexBlocks[index].fill(t.cache, block, int(frame.length)+indexBlockOverheadBytes)
+		t.indexBlocks[index].fill(t, block, int(frame.length)+indexBlockOverheadBytes)
 	}
 	return block, err
 }

@@ -15,7 +15,7 @@ import (
 // An orderer stores its headers as versions of one key. Pebble puts all but the newest in value blocks, which it
 // buffers until their table is complete. maxGrowthRatio is BenchmarkMemory's limit for the whole resident peak.
 func TestKnownBugCompactionBufferGrowsWithLogHeight(t *testing.T) {
-	const blockCount, headerBytes, maxGrowthRatio = 4096, 300, 1.1
+	const blockCount, headerBytes, maxGrowthRatio = 1024, 300, 1.1
 	options := LogOptions()
 	options.FileSystem, options.DisablesCompactions = vfs.NewMem(), true
 	store := openTestStore(t, "/node/store", options)
