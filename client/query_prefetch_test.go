@@ -75,6 +75,27 @@ func TestFeedReadsManyPagesPerRoundTrip(t *testing.T) {
 	})
 }
 
+// Writers would wait for all pages of a burst.
+func TestFewRangesAreSpreadOverTheRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rangeCount = 4
+		var lastAnswerTime atomic.Pointer[time.Time]
+		backlog := &feedBacklog{roundTrip: 200 * time.Millisecond, getError: func(*wire.Query) error {
+			lastAnswerTime.Store(new(time.Now()))
+			return nil
+		}}
+		reader := query.NewFeedReader(query.Scope{ShardCount: 1, Position: new(uint64(rangeCount * positionsPerPage))}, nil, 0)
+		prefetcher := newPagePrefetchers(t.Context(), &queryRun{scope: reader.Scope}, reader)[0]
+		prefetcher.fetchAnswer = backlog.fetchAnswer
+		require.Value(prefetcher.takeAnswer(t.Context(), reader.BuildQueries()[0]))
+		firstAnswerTime := time.Now().Add(backlog.roundTrip)
+		time.Sleep(time.Minute)
+		if spread := lastAnswerTime.Load().Sub(firstAnswerTime); backlog.queryCount.Load() != 1+rangeCount || spread < backlog.roundTrip/3 || spread > backlog.roundTrip {
+			t.Errorf("%d ranges were requested within %v, expected %d within a third to all of %v", backlog.queryCount.Load()-1, spread, rangeCount, backlog.roundTrip)
+		}
+	})
+}
+
 func TestPausedConsumerBoundsPrefetchingAndSeesNoEarlierFailure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var isFailing atomic.Bool

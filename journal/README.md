@@ -101,6 +101,8 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [Disk space for repairs](repair-space.md)
 - [A returning executor copies block records](returning-executors.md)
 - [Where a rebuild's time goes](rebuild-speed.md)
+- [A state larger than memory, on separate machines](large-state-trial.md)
+- [What an orderer writes to its disk](orderer-disk.md)
 - [Deleting old blocks at the orderers](log-retention.md)
 - [Deleting old versions at the executors, and erasure](version-retention.md)
 - [Deleted keys end with the retention](deleted-keys.md)

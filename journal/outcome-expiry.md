@@ -74,4 +74,4 @@ Separate tables for each period could also be deleted whole, but would add a sec
 ## What the disks store and write
 
 `experiments/largestate/disks.sh` ran 45% puts of 200 bytes and 55% transfers on one cluster, on four cores. At 1,250 tx/s an orderer stored 607 and 637 bytes per transaction in two runs, and wrote 2,300 and 2,700.
-An executor stored 280 and 294, and wrote about 460. At 6,250 tx/s, which gave larger blocks, the orderer stored 521 and 546, and wrote about 570. Its extra writes therefore come with each block, not with each transaction. They were left as they are.
+An executor stored 280 and 294, and wrote about 460. At 6,250 tx/s, which gave larger blocks, the orderer stored 521 and 546, and wrote about 570. Its extra writes therefore come with each block, not with each transaction. [A later measurement](orderer-disk.md) found that they also grow with its age.

@@ -63,7 +63,7 @@ func LogOptions() Options {
 		blockBytes:     32 << 10,
 		blobValueBytes: 512,
 		// A flush has about 1 MB that stays, and extends several ranges of keys for each collection. Larger tables, or a larger
-		// first level, would be rewritten for each few such flushes. See journal/orderer-writes.md.
+		// first level, would be rewritten for each few such flushes. See journal/orderer-disk.md.
 		levelZeroDepth:  12,
 		firstLevelBytes: 8 << 20,
 		minTableBytes:   512 << 10,
