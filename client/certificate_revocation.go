@@ -47,7 +47,7 @@ func (e *engine) revokeCertificates(ctx context.Context, notices []*wire.Certifi
 func (e *engine) sendNotices(ctx context.Context, orderer ledger.NodeID, notices []*wire.CertificateRevocation) error {
 	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	conn, err := e.dial(dialCtx, e.getCatalog().profile, e.directory, orderer)
+	conn, err := e.dial(dialCtx, e.getCatalog().profile, e.getCatalog().directory, orderer)
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func (l *link) dialWithQuorum(ctx context.Context) (connection, error) {
 	for _, other := range l.cluster.links {
 		other.requestConnection(time.Now())
 	}
-	current, err := l.engine.dial(ctx, l.engine.getCatalog().profile, l.engine.directory, l.cluster.id.Orderer(l.index))
+	current, err := l.engine.dial(ctx, l.engine.getCatalog().profile, l.engine.getCatalog().directory, l.cluster.id.Orderer(l.index))
 	if l.engine.refresher.observeDial(l, current); err != nil {
 		return nil, err
 	}

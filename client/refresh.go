@@ -168,7 +168,7 @@ func (r *refresher) askOrderer(orderer ledger.NodeID) error {
 	e, profile := r.owner.engine, r.profile.Load()
 	ctx, cancel := context.WithTimeout(e.ctx, refreshTimeout)
 	defer cancel()
-	conn, err := e.dial(ctx, profile.ClientProfile, e.directory, orderer)
+	conn, err := e.dial(ctx, profile.ClientProfile, e.getCatalog().directory, orderer)
 	if err != nil {
 		return err
 	}

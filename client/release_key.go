@@ -21,7 +21,7 @@ func (c *cluster) selectVerifier(directory *ledger.Directory, certificate []byte
 		if len(certificate) == 0 {
 			return nil, errRetiredKey
 		}
-		decoded, err := ledger.VerifyReleaseKeyCertificate(directory.FindCompany(c.id.Company).Authority, c.id, certificate)
+		decoded, err := ledger.VerifyReleaseKeyCertificate(directory.FindCompany(c.id.Company), c.id, certificate)
 		if err != nil {
 			return nil, err
 		}

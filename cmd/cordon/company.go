@@ -47,7 +47,8 @@ func newCompanyCommand() *cobra.Command {
 	return newGroupCommand("company", "Provision one company's keys and machines",
 		newCompanyInitCommand(), newManifestCommand(), newAddPeerCommand(), newBundleCommand(),
 		newReplaceNodeCommand(), newReplaceExecutorCommand(), newFinishReshareCommand(), newUpdateCommand(), newConfirmCommand(),
-		newCompanyStatusCommand(), newRecoverCommand(), newCompanyRestoreCommand(), newResumeClientsCommand(), newProtectCommand())
+		newCompanyStatusCommand(), newRecoverCommand(), newCompanyRestoreCommand(), newResumeClientsCommand(), newProtectCommand(),
+		newRotateAuthorityCommand(), newRetireAuthorityCommand())
 }
 
 func newCompanyInitCommand() *cobra.Command {
@@ -105,9 +106,14 @@ func loadOptionalInventory(path string) (inventory *wiring.Inventory, err error)
 
 func newAddPeerCommand() *cobra.Command {
 	var manifestPath, fingerprint, specPath string
+	var replacesKeys bool
 	command := newDirectoryCommand("add-peer", "Trust another company's manifest", func(directory *company.Directory) (string, error) {
 		if err := replaceCollections(directory, specPath); err != nil {
 			return "", err
+		}
+		if replacesKeys {
+			name, err := directory.ReplacePeerKeys(manifestPath, fingerprint)
+			return "Accepted the new keys of " + name + ". Next: cordon company update", err
 		}
 		name, err := directory.AddPeer(manifestPath, fingerprint)
 		return "Added " + name, err
@@ -115,6 +121,7 @@ func newAddPeerCommand() *cobra.Command {
 	addRequiredFlag(command, &manifestPath, "manifest", "the other company's manifest `file`")
 	addRequiredFlag(command, &fingerprint, "fingerprint", "its fingerprint in `hex`, confirmed with that company directly")
 	command.Flags().StringVar(&specPath, "config", "", "consortium `file` that lists a newly admitted company")
+	command.Flags().BoolVar(&replacesKeys, "replace-keys", false, "accept the company's new authority key, and refuse the earlier one")
 	return command
 }
 

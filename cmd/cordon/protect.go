@@ -60,7 +60,7 @@ func promptForPassphrase(command *cobra.Command, label string) (string, error) {
 }
 
 func addRecoveryKeyFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "secret-key", "", "the recovery key's secret `file`, which then also opens the directory and its backups")
+	command.Flags().StringVar(path, "secret-key", "", "the recovery key's secret `file`, which then also opens the directory, and which the nodes pin")
 }
 
 func newProtectCommand() *cobra.Command {

@@ -58,7 +58,7 @@ func newRecoverCommand() *cobra.Command {
 func newApplyCommand() *cobra.Command {
 	var configPath string
 	var timeout time.Duration
-	var isAfterLoss bool
+	var options update.Options
 	command := &cobra.Command{
 		Use:   "apply --config FILE UPDATE_DIRECTORY",
 		Short: "Apply this node's update from \"cordon company update\", without stopping its process",
@@ -66,11 +66,7 @@ func newApplyCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			applyUpdate := update.Apply
-			if isAfterLoss {
-				applyUpdate = update.ApplyAfterLoss
-			}
-			outcome, err := applyUpdate(ctx, configPath, arguments[0])
+			outcome, err := update.ApplyWith(ctx, configPath, arguments[0], options)
 			if err == nil {
 				_, err = fmt.Fprintf(command.OutOrStdout(), "Applied the update; %s.\nThe node's state, for \"cordon company confirm\": %s\n",
 					outcome, filepath.Join(arguments[0], nodestate.FileName))
@@ -80,7 +76,8 @@ func newApplyCommand() *cobra.Command {
 	}
 	addRequiredFlag(command, &configPath, "config", "the node's configuration `file`")
 	command.Flags().DurationVar(&timeout, "timeout", time.Minute, "how long to wait until the node works again")
-	command.Flags().BoolVar(&isAfterLoss, "after-loss", false,
+	command.Flags().StringVar(&options.Fingerprint, "fingerprint", "", "accept the company's new authority key with this fingerprint in `hex`, which the pinned key has not signed")
+	command.Flags().BoolVar(&options.IsAfterLoss, "after-loss", false,
 		"go on without a lost update or lost imported records; never for a configuration that was restored from an older backup")
 	return command
 }

@@ -60,7 +60,7 @@ func (e *End) ResolveKey(company *ledger.Company, attestation *wire.MessageAttes
 		return attestation.FirstReleaseKeys[attestation.Shard], 0, nil
 	}
 	cluster := ledger.ClusterID{Company: company.ID, Shard: int(attestation.Shard)}
-	certificate, err := ledger.VerifyReleaseKeyCertificate(company.Authority, cluster, attestation.KeyCertificate)
+	certificate, err := ledger.VerifyReleaseKeyCertificate(company, cluster, attestation.KeyCertificate)
 	if err != nil {
 		return nil, 0, errors.New("the attestation's key certificate is invalid")
 	}

@@ -42,7 +42,7 @@ func ExportKeys(stdout, stderr io.Writer, options Options) error {
 	company := companies[index]
 	keys := &wire.Directory{
 		Parameters:  profile.Directory.Parameters,
-		Companies:   []*wire.Company{{Id: company.Id, Name: company.Name, AuthorityKey: company.AuthorityKey, Clusters: company.Clusters}},
+		Companies:   []*wire.Company{{Id: company.Id, Name: company.Name, AuthorityKey: company.AuthorityKey, LaterAuthorities: company.LaterAuthorities, Clusters: company.Clusters}},
 		ReleaseKeys: profile.Directory.ReleaseKeys,
 	}
 	content, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(keys)

@@ -49,7 +49,12 @@ func (c *Committee) verifyRestartCertificate(directory *ledger.Directory, ballot
 	if !isAlone || ballot.Kind != kindFinalize || ballot.Term != uint64(c.Epoch)<<epochShift|restartTermNumber {
 		return errors.New("an authority can certify only a restart of a log that its company orders alone")
 	}
-	if !directory.FindCompany(company).Authority.Verify(ballot.Frame(c.collection.ID), votes.Signatures[0].GetSignature()) {
+	// A replaced key certifies only the next restart that the directory lists, at its height.
+	var digest ledger.Hash
+	if restarts, count := c.collection.Restarts, len(c.Genesis.Restarts); count < len(restarts) && restarts[count].Height+1 == ballot.Height {
+		digest = ledger.ComputeRestartDigest(restarts[count])
+	}
+	if !directory.FindCompany(company).VerifyKept(digest, ballot.Frame(c.collection.ID), votes.Signatures[0].GetSignature()) {
 		return errors.New("restart has an invalid signature of the authority")
 	}
 	return nil

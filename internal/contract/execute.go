@@ -35,6 +35,8 @@ type Environment struct {
 	RejectsMessages bool
 	// Restarts are those of the transaction's block. A dependency is shared, and so has none.
 	Restarts ledger.Restarts
+	// AuthorityEpochs are those of the transaction's block.
+	AuthorityEpochs ledger.AuthorityEpochs
 	// LogTimeOffsetNs is the block's log time minus TimestampNs.
 	LogTimeOffsetNs int64
 	// RemovedMembers are the companies whose approvals no longer count, ascending.

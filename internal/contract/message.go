@@ -232,7 +232,7 @@ func (e *execution) resolveReleaseKey(d *delivery, company *ledger.Company, gene
 	if refusal := e.chargeSteps(certificateSteps * min(len(d.Attestation.GetKeyCertificate()), 1)); refusal != nil {
 		return nil, 0, refusal
 	}
-	releaseKey, generation, err := d.end.ResolveKey(company, d.Attestation)
+	releaseKey, generation, err := d.end.ResolveKey(e.AuthorityEpochs.RevertCompany(company), d.Attestation)
 	if err != nil {
 		return nil, 0, buildDeliveryRefusal(err)
 	}

@@ -58,11 +58,12 @@ func loadKeyrings(config *wire.NodeConfig, directory *ledger.Directory) (map[led
 
 func (k epochKeys) HasEpoch(keyEpoch uint32) bool { return k[keyEpoch].opener != nil }
 
-// canExecute reports whether the configuration has the key, the members and the dependencies that header names.
+// canExecute reports whether the configuration has the keys, the members and the dependencies that header names.
 func (w *worker) canExecute(header *ledger.Header) bool {
-	return w.keys.HasEpoch(header.KeyEpoch) && w.collection.KnowsMembers(header) && !slices.ContainsFunc(header.AddedDependencies, func(id uint64) bool {
-		return !w.collection.HasSuperset(ledger.CollectionID(id)) && !w.collection.IsForeignDependency(ledger.CollectionID(id))
-	})
+	return w.keys.HasEpoch(header.KeyEpoch) && w.collection.KnowsMembers(header) && w.directory.KnowsAuthorities(header) &&
+		!slices.ContainsFunc(header.AddedDependencies, func(id uint64) bool {
+			return !w.collection.HasSuperset(ledger.CollectionID(id)) && !w.collection.IsForeignDependency(ledger.CollectionID(id))
+		})
 }
 
 // GetOpener requires that k has the key epoch of header.

@@ -22,6 +22,7 @@ type Change struct {
 	retention     *wire.VersionRetention
 	addition      *Addition
 	splitEvidence *SplitEvidence
+	authority     *wire.AuthorityChange
 	// isInRestart is set in the change of a restart's block.
 	isInRestart bool
 }
@@ -35,13 +36,14 @@ func ParseChange(encoded []byte) (*Change, error) {
 	if err := change.UnmarshalVTUnsafe(change.Encoded); err != nil {
 		return nil, fmt.Errorf("decode change: %w", err)
 	}
-	if err := cmp.Or(checkFormatVersion(change.FormatVersion), change.parseExtension(), change.parseVersionRetention(), change.parseSplitEvidence()); err != nil {
+	if err := cmp.Or(checkFormatVersion(change.FormatVersion), change.parseExtension(), change.parseVersionRetention(), change.parseSplitEvidence(),
+		change.parseAuthorityChange()); err != nil {
 		return nil, fmt.Errorf("change: %w", err)
 	}
 	isRotation, kindCount := change.KeyEpoch != 0, 0
 	for _, isKind := range []bool{
 		isRotation || change.membership != nil, change.AddedDependency != 0, change.Seat != nil, change.IsFormatChange(), change.retention != nil,
-		change.splitEvidence != nil,
+		change.splitEvidence != nil, change.authority != nil,
 	} {
 		if isKind {
 			kindCount++
@@ -54,7 +56,7 @@ func ParseChange(encoded []byte) (*Change, error) {
 		return nil, errors.New("change to format 2 is not a key rotation")
 	}
 	// A removal or a closure raises the format to the one that it names, without the approval of every member.
-	if change.GetFormat() > Format3 && !change.IsFormatChange() && change.splitEvidence == nil {
+	if change.GetFormat() > Format3 && !change.IsFormatChange() && change.splitEvidence == nil && change.authority == nil {
 		return nil, fmt.Errorf("only a format change may name format %d", change.GetFormat())
 	}
 	return change, nil
@@ -88,6 +90,8 @@ func (c *Change) ListApprovers(members []CompanyID) []CompanyID {
 		return c.membership.Approvers
 	case c.addition != nil:
 		return c.addition.Approvers
+	case c.authority.GetIsRetirement():
+		return []CompanyID{CompanyID(c.authority.Epochs[0].Company)}
 	case c.splitEvidence != nil:
 		return nil // Voters verify the evidence instead.
 	default:
@@ -96,8 +100,11 @@ func (c *Change) ListApprovers(members []CompanyID) []CompanyID {
 }
 
 // IsPending reports whether a descendant of parent may carry the change. Once false, it stays false,
-// except for a split, which is offered again once the log has its format and its dependency.
+// except for a split, which is offered again once the log has its format and its dependency, and for the authority key of an added member.
 func (c *Change) IsPending(parent *Header) bool {
+	if c.authority != nil {
+		return c.isAuthorityPending(parent)
+	}
 	if c.retention != nil {
 		return c.retention.Revision > parent.VersionRetention.GetRevision()
 	}
@@ -113,6 +120,9 @@ func (c *Change) IsPending(parent *Header) bool {
 
 // IsApplicable reports whether a child of parent may carry the change.
 func (c *Change) IsApplicable(parent *Header) bool {
+	if c.authority != nil {
+		return c.isAuthorityApplicable(parent)
+	}
 	if c.splitEvidence != nil {
 		return c.splitEvidence.isApplicable(parent)
 	}
@@ -156,9 +166,9 @@ func (c *Change) RequiresEmptyBlock() bool {
 // setConfiguration sets the fields of a child of parent that follow from change, which may be nil.
 func setConfiguration(fields *wire.Header, parent *Header, change *Change) {
 	fields.AddedDependencies, fields.KeyEpoch, fields.SeatVersions = parent.AddedDependencies, parent.KeyEpoch, parent.SeatVersions
-	fields.FormatVersion = parent.FormatVersion
+	fields.FormatVersion, fields.AuthorityEpochs = parent.FormatVersion, deriveAuthorityEpochs(parent, change)
 	switch {
-	case change == nil, change.retention != nil, change.splitEvidence != nil:
+	case change == nil, change.retention != nil, change.splitEvidence != nil, change.authority != nil:
 	case change.IsFormatChange():
 		fields.FormatVersion = change.FormatVersion
 	case change.addition != nil:
@@ -206,7 +216,7 @@ func checkConfiguration(header, parent *Header) error {
 		return errors.New("its version retention does not follow from its parent's and its change")
 	}
 	if !slices.Equal(header.AddedDependencies, expected.AddedDependencies) || header.KeyEpoch != expected.KeyEpoch ||
-		!slices.EqualFunc(header.SeatVersions, expected.SeatVersions, isSameVersion) {
+		!slices.EqualFunc(header.SeatVersions, expected.SeatVersions, isSameVersion) || !header.GetAuthorityEpochs().IsEqual(expected.AuthorityEpochs) {
 		return errors.New("its configuration does not follow from its parent's and its change")
 	}
 	return nil
@@ -220,14 +230,19 @@ func (d *Directory) VerifyChange(owner CompanyID, header *Header) error {
 	}
 	collection, members := header.collection, header.ListOrderingMembers(owner)
 	approvers, signatures := header.Change.ListApprovers(members), header.SignedChange.Signatures
-	if header.Change.Seat != nil && !slices.Contains(members, approvers[0]) {
-		return fmt.Errorf("block %d replaces the seat of company %d, which no longer orders the collection", header.Height, approvers[0])
+	if (header.Change.Seat != nil || header.Change.authority.GetIsRetirement()) && !slices.Contains(members, approvers[0]) {
+		return fmt.Errorf("block %d replaces the seat or retires a key of company %d, which no longer orders the collection", header.Height, approvers[0])
 	}
 	if len(signatures) != len(approvers) {
 		return fmt.Errorf("change in block %d has %d signatures, expected %d", header.Height, len(signatures), len(approvers))
 	}
 	for index, company := range approvers {
-		if err := d.VerifyApproval(collection, &Approval{header.Change, company, signatures[index]}); err != nil {
+		firstEpoch := header.GetAuthorityEpochs().Find(company).GetEpoch()
+		lastEpoch := firstEpoch
+		if header.Change.allowsLaterKey() {
+			lastEpoch = MaxAuthorityEpoch
+		}
+		if err := d.verifyApproval(collection, &Approval{header.Change, company, signatures[index]}, firstEpoch, lastEpoch); err != nil {
 			return fmt.Errorf("block %d: %w", header.Height, err)
 		}
 	}
@@ -252,8 +267,21 @@ func (a *Approval) Encode() *wire.ChangeApproval {
 	return &wire.ChangeApproval{Change: a.Encoded, Company: uint32(a.Company), Signature: a.Signature}
 }
 
-// VerifyApproval checks that approval is for collection, and signed by a company that must approve its change.
+// VerifyApproval checks that approval is for collection, and signed with the last authority key of a company that must approve its change.
 func (d *Directory) VerifyApproval(collection *Collection, approval *Approval) error {
+	var epoch uint32
+	if company := d.FindCompany(approval.Company); company != nil {
+		epoch = company.GetAuthorityEpoch()
+	}
+	return d.verifyApproval(collection, approval, epoch, epoch)
+}
+
+// VerifyEarlierApproval is VerifyApproval for a signature of any authority epoch, where something else shows that it is not new.
+func (d *Directory) VerifyEarlierApproval(collection *Collection, approval *Approval) error {
+	return d.verifyApproval(collection, approval, 0, MaxAuthorityEpoch)
+}
+
+func (d *Directory) verifyApproval(collection *Collection, approval *Approval, firstEpoch, lastEpoch uint32) error {
 	// An added member approves the key of its join block, which no block needs.
 	isApprover := slices.Contains(approval.ListApprovers([]CompanyID{approval.Company}), approval.Company) ||
 		approval.addition != nil && approval.addition.GetCompany() == approval.Company
@@ -265,7 +293,7 @@ func (d *Directory) VerifyApproval(collection *Collection, approval *Approval) e
 			return err
 		}
 	}
-	if company := d.FindCompany(approval.Company); !company.Authority.Verify(collection.FrameChange(approval.Encoded), approval.Signature) {
+	if company := d.FindCompany(approval.Company); !company.RevertToEpoch(lastEpoch).VerifyFromEpoch(firstEpoch, collection.FrameChange(approval.Encoded), approval.Signature) {
 		return fmt.Errorf("change of %q has an invalid signature of %s", collection.Name, company.Name)
 	}
 	return nil
@@ -281,7 +309,7 @@ func (d *Directory) addApprovals(approvals []*wire.ChangeApproval) error {
 		if collection == nil || approval.AddedDependency != 0 && !collection.HasSuperset(CollectionID(approval.AddedDependency)) {
 			return errors.New("approval is for an unknown collection, or adds a dependency that is not one of its strict supersets")
 		}
-		if err := d.VerifyApproval(collection, approval); err != nil {
+		if err := d.VerifyEarlierApproval(collection, approval); err != nil {
 			return err
 		}
 		collection.Approvals = append(collection.Approvals, approval)
@@ -294,6 +322,10 @@ func (d *Directory) addApprovals(approvals []*wire.ChangeApproval) error {
 
 // CompareChanges orders changes as a leader applies those that are ready at once. It returns 0 only for equal ones.
 func CompareChanges(a, b *Change) int {
+	// Other changes wait for an adoption, and so must not displace it from an offer.
+	if a.IsAuthorityChange() != b.IsAuthorityChange() {
+		return cmp.Compare(len(b.authority.GetEpochs()), len(a.authority.GetEpochs()))
+	}
 	return cmp.Or(
 		// An addition that was approved in format 3 may be of a company that cannot read a join block of a later format.
 		cmp.Compare(a.GetFormat().EncodeIfAbove3(), b.GetFormat().EncodeIfAbove3()),

@@ -57,6 +57,8 @@ type Collection struct {
 	Format Format
 	// IsAbandoned means that the directory's company no longer expects the collection to start.
 	IsAbandoned bool
+	// authorityEpochs are the descriptor's.
+	authorityEpochs AuthorityEpochs
 }
 
 // FindSeat returns the index in the descriptor's committee of company's cluster.
@@ -149,6 +151,10 @@ func (d *Directory) verifyDescriptor(signed *wire.SignedDescriptor, laterMembers
 	if err := cmp.Or(checkFormatVersion(descriptor.FormatVersion), checkFormatVersion(collection.Format.Encode())); err != nil {
 		return nil, fmt.Errorf("descriptor of %q: %w", descriptor.Name, err)
 	}
+	collection.authorityEpochs = descriptor.AuthorityEpochs
+	if collection.authorityEpochs.checkShape() != nil || len(descriptor.AuthorityEpochs) > 0 && !collection.Format.GetRules().RotatesAuthorities {
+		return nil, fmt.Errorf("descriptor of %q has authority epochs that are malformed, or that format %d lacks", descriptor.Name, collection.Format)
+	}
 	if len(descriptor.Committee) == 0 || len(descriptor.Committee) != len(signed.Signatures) ||
 		len(descriptor.GenesisMacs) != d.ShardCount {
 		return nil, fmt.Errorf("descriptor of %q has %d seats, %d signatures and %d genesis MACs for %d shards",
@@ -168,7 +174,7 @@ func (d *Directory) verifyDescriptor(signed *wire.SignedDescriptor, laterMembers
 		if company == nil && len(collection.LaterMembers) == 0 || d.CheckSeat(seat) != nil || index > 0 && descriptor.Committee[index-1].Company >= seat.Company {
 			return nil, fmt.Errorf("seat %d of %q is unknown, malformed or out of order", index, descriptor.Name)
 		}
-		if company != nil && !company.Authority.Verify(message, signed.Signatures[index]) {
+		if company != nil && !company.VerifyFromEpoch(collection.authorityEpochs.Find(company.ID).GetEpoch(), message, signed.Signatures[index]) {
 			return nil, fmt.Errorf("descriptor of %q has an invalid signature of %s", descriptor.Name, company.Name)
 		}
 		collection.Committee = append(collection.Committee, ClusterID{CompanyID(seat.Company), int(seat.Shard)})

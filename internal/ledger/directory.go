@@ -27,11 +27,15 @@ type Directory struct {
 
 // Company is a member's manifest.
 type Company struct {
-	ID           CompanyID
-	Name         string
-	TLSAuthority []byte
-	Authority    crypto.Verifier
-	clusters     []clusterKeys
+	ID   CompanyID
+	Name string
+	// Authority is the last authority key. TLSAuthorities has the DER certificates of the epochs from FirstTrustedEpoch on.
+	Authority         crypto.Verifier
+	TLSAuthorities    [][]byte
+	FirstTrustedEpoch uint32
+	// earlierAuthorities is indexed by authority epoch.
+	earlierAuthorities []earlierAuthority
+	clusters           []clusterKeys
 	// retiredKeys has, at index n, the key that attests only generations through n.
 	retiredKeys []retiredKey
 	// refusedKeyCount is the length of the prefix of retiredKeys that attests no block or checkpoint of any generation.
@@ -142,7 +146,10 @@ func (d *Directory) addCompany(manifest *wire.Company) error {
 	if err != nil {
 		return fmt.Errorf("authority key: %w", err)
 	}
-	company := &Company{ID: id, Name: manifest.Name, TLSAuthority: manifest.TlsAuthority, Authority: authority}
+	company := &Company{ID: id, Name: manifest.Name, Authority: authority}
+	if err := d.addAuthorities(company, manifest); err != nil {
+		return err
+	}
 	company.CertificateGenerations = manifest.CertificateGenerations
 	for shard, cluster := range manifest.Clusters {
 		if len(cluster.OrdererKeys) != d.OrdererCount() {

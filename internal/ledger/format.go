@@ -98,7 +98,7 @@ func NewFormatChange(collection CollectionID, format Format) *wire.Change {
 
 // IsFormatChange reports whether c, which may be nil, only raises the format.
 func (c *Change) IsFormatChange() bool {
-	return c != nil && c.GetFormat() > Format2 && c.membership == nil && c.retention == nil && c.addition == nil && c.splitEvidence == nil
+	return c != nil && c.GetFormat() > Format2 && c.membership == nil && c.retention == nil && c.addition == nil && c.splitEvidence == nil && c.authority == nil
 }
 
 // GetFormat returns the format that the collection has at least, once its log has the change.

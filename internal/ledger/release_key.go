@@ -40,18 +40,28 @@ func frameReleaseKeyCertificate(certificate *wire.ReleaseKeyCertificate) []byte 
 	return FrameMessage("release-key", wire.Encode(copyKnownFields(certificate, nil)))
 }
 
-// CertifyReleaseKey returns the certificate that makes keys.ReleaseKey the release key of cluster.
-func CertifyReleaseKey(authority crypto.Signer, cluster ClusterID, keys *wire.ClusterKeys) *wire.ReleaseKeyCertificate {
-	certificate := &wire.ReleaseKeyCertificate{
+// ComputeReleaseKeyDigest returns the element of wire.Authority.KeptDigests for certificate, whose signature it ignores.
+func ComputeReleaseKeyDigest(certificate *wire.ReleaseKeyCertificate) Hash {
+	return ComputeHash("kept-release-key", frameReleaseKeyCertificate(certificate))
+}
+
+// DescribeReleaseKey returns the result of CertifyReleaseKey without its signature.
+func DescribeReleaseKey(cluster ClusterID, keys *wire.ClusterKeys) *wire.ReleaseKeyCertificate {
+	return &wire.ReleaseKeyCertificate{
 		Company: uint32(cluster.Company), Shard: uint32(cluster.Shard), Generation: keys.ShareGeneration,
 		ReleaseKey: keys.ReleaseKey, ShareKeysDigest: computeShareKeysDigest(keys.ShareKeys),
 	}
+}
+
+// CertifyReleaseKey returns the certificate that makes keys.ReleaseKey the release key of cluster.
+func CertifyReleaseKey(authority crypto.Signer, cluster ClusterID, keys *wire.ClusterKeys) *wire.ReleaseKeyCertificate {
+	certificate := DescribeReleaseKey(cluster, keys)
 	certificate.Signature = authority.Sign(frameReleaseKeyCertificate(certificate))
 	return certificate
 }
 
-// VerifyReleaseKeyCertificate returns the decoded certificate if authority has issued exactly those bytes for cluster.
-func VerifyReleaseKeyCertificate(authority crypto.Verifier, cluster ClusterID, encoded []byte) (*wire.ReleaseKeyCertificate, error) {
+// VerifyReleaseKeyCertificate returns the decoded certificate if company has issued exactly those bytes for cluster.
+func VerifyReleaseKeyCertificate(company *Company, cluster ClusterID, encoded []byte) (*wire.ReleaseKeyCertificate, error) {
 	certificate := &wire.ReleaseKeyCertificate{}
 	switch {
 	case len(encoded) > maxReleaseKeyCertificateBytes || certificate.UnmarshalVT(encoded) != nil ||
@@ -59,7 +69,7 @@ func VerifyReleaseKeyCertificate(authority crypto.Verifier, cluster ClusterID, e
 		return nil, errors.New("release key certificate is malformed")
 	case certificate.Company != uint32(cluster.Company) || certificate.Shard != uint32(cluster.Shard):
 		return nil, errors.New("release key certificate names another cluster")
-	case !authority.Verify(frameReleaseKeyCertificate(certificate), certificate.Signature):
+	case !company.VerifyKept(ComputeReleaseKeyDigest(certificate), frameReleaseKeyCertificate(certificate), certificate.Signature):
 		return nil, errors.New("release key certificate lacks the signature of the company's authority")
 	}
 	return certificate, nil
@@ -74,7 +84,7 @@ func (d *Directory) addReleaseKeys(encoded *wire.Directory) error {
 			return fmt.Errorf("release key certificate: %w", err)
 		}
 		content, shareKeys := wire.Encode(certificate), FindEncodedClusterKeys(encoded, cluster).GetShareKeys()
-		if _, err := VerifyReleaseKeyCertificate(d.FindCompany(cluster.Company).Authority, cluster, content); err != nil {
+		if _, err := VerifyReleaseKeyCertificate(d.FindCompany(cluster.Company), cluster, content); err != nil {
 			return err
 		}
 		keys.release = sync.OnceValues(func() (*ReleaseKey, error) { return d.parseReleaseKey(cluster, content, shareKeys) })
@@ -84,7 +94,7 @@ func (d *Directory) addReleaseKeys(encoded *wire.Directory) error {
 
 // parseReleaseKey verifies a certificate of a cluster that the directory has, and shareKeys unless that is empty.
 func (d *Directory) parseReleaseKey(cluster ClusterID, encoded []byte, shareKeys [][]byte) (*ReleaseKey, error) {
-	certificate, err := VerifyReleaseKeyCertificate(d.FindCompany(cluster.Company).Authority, cluster, encoded)
+	certificate, err := VerifyReleaseKeyCertificate(d.FindCompany(cluster.Company), cluster, encoded)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +135,7 @@ func (d *Directory) AdvanceReleaseKey(cluster ClusterID, current *ReleaseKey, an
 	if len(announcement.ShareKeys) != d.ExecutorCount() {
 		return current, fmt.Errorf("release key announcement has %d share keys, expected %d", len(announcement.ShareKeys), d.ExecutorCount())
 	}
-	certificate, err := VerifyReleaseKeyCertificate(d.FindCompany(cluster.Company).Authority, cluster, announcement.Certificate)
+	certificate, err := VerifyReleaseKeyCertificate(d.FindCompany(cluster.Company), cluster, announcement.Certificate)
 	if err != nil || certificate.Generation <= current.Generation {
 		return current, err
 	}

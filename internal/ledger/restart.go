@@ -40,6 +40,11 @@ func (r Restarts) GetLast() *wire.Restart {
 // GetPosition returns the first position after the last restart, which identifies that restart, or zero.
 func (r Restarts) GetPosition() uint64 { return r.GetLast().GetNextPosition() }
 
+// ComputeRestartDigest returns the element of wire.Authority.KeptDigests for restart.
+func ComputeRestartDigest(restart *wire.Restart) Hash {
+	return ComputeHash("kept-restart", wire.Encode(restart))
+}
+
 // IsLost reports whether position may have been that of an abandoned transaction.
 // The position just before NextPosition is not lost: it names the state after the restart's own block.
 func (r Restarts) IsLost(position uint64) bool {

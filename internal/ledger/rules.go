@@ -59,6 +59,8 @@ type Rules struct {
 	HasRemoteSections bool
 	// HasLanes: a voter of a shared collection may hold a single-shard batch through the reports of that shard's cluster.
 	HasLanes bool
+	// RotatesAuthorities: a header names the authority keys that verify its block's changes, credentials, revocations and attestations.
+	RotatesAuthorities bool
 	// HasDelegationKeys: a seat in the descriptor may name a delegation key.
 	HasDelegationKeys bool
 	// AdvancesOnlyReadDependencies: a minimum declares a read. Only such entries of the vector must be fresh and may be raised.

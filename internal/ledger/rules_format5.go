@@ -7,6 +7,7 @@ func buildFormat5Rules() Rules {
 
 	// Ordering.
 	rules.HasLanes = true
+	rules.RotatesAuthorities = true
 	rules.HasSingleHeaderMessage = true
 
 	// Decryption and authentication.

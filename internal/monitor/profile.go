@@ -71,7 +71,7 @@ type targetGroup struct {
 }
 
 // WriteProfile creates directory, with all that an operator host needs to monitor targets.
-func WriteProfile(directory string, authority []byte, identity *wire.TlsIdentity, targets []Target) error {
+func WriteProfile(directory string, authorities [][]byte, identity *wire.TlsIdentity, targets []Target) error {
 	groups := make([]targetGroup, len(targets))
 	for index, target := range targets {
 		labels := &groups[index].Labels
@@ -91,10 +91,14 @@ func WriteProfile(directory string, authority []byte, identity *wire.TlsIdentity
 	if err := os.Mkdir(directory, 0o700); err != nil {
 		return err
 	}
+	var encodedAuthorities []byte
+	for _, authority := range authorities {
+		encodedAuthorities = append(encodedAuthorities, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority})...)
+	}
 	for name, content := range map[string][]byte{
 		"alerts.yml":     fmt.Appendf([]byte(alertRules), operatorExpiryRule, certificate.NotAfter.Unix(), operatorHostName),
 		"dashboard.json": dashboard,
-		authorityName:    pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority}),
+		authorityName:    encodedAuthorities,
 		certificateName:  pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: identity.Certificate}),
 		keyName:          pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: identity.PrivateKey}),
 		"prometheus.yml": prometheusConfig.Bytes(),

@@ -19,7 +19,7 @@ func TestOperatorCertificateIsReportedBeforeItExpires(t *testing.T) {
 	authority := require.Value(transport.NewAuthority(rand.Reader, "a", time.Now()))
 	authority.Lifetime = 30 * 24 * time.Hour
 	directory, identity := filepath.Join(t.TempDir(), "operator"), require.Value(authority.IssueOperator(rand.Reader, 0, time.Now()))
-	require.NoError(t, WriteProfile(directory, authority.Certificate, identity, []Target{{Node: cluster.Orderer(0), Company: "a", Address: "127.0.0.1:0"}}))
+	require.NoError(t, WriteProfile(directory, [][]byte{authority.Certificate}, identity, []Target{{Node: cluster.Orderer(0), Company: "a", Address: "127.0.0.1:0"}}))
 	problems := Observe(t.Context(), require.Value(LoadProfile(directory)), 0).Problems
 	if text := fmt.Sprint(problems); !strings.Contains(text, "expiring this operator host") {
 		t.Errorf("the problems are %s", text)

@@ -109,6 +109,8 @@ type CollectionStatus struct {
 	// Orderers set Epoch, and count the changes that their company has approved and the log lacks.
 	Epoch              uint32 `json:"epoch,omitempty"`
 	PendingChangeCount int    `json:"pending_change_count,omitempty"`
+	// AuthorityEpoch is that of the last authority key of an orderer's company that the log has adopted.
+	AuthorityEpoch uint32 `json:"authority_epoch,omitempty"`
 	// FirstHeight is an orderer's lowest block. RetentionBlockers names the clusters and members that keep it from rising.
 	FirstHeight       uint64   `json:"first_height,omitempty"`
 	RetentionBlockers []string `json:"retention_blockers,omitempty"`

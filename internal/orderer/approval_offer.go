@@ -67,12 +67,14 @@ func (o *approvalOffer) buildMessage(receiver ledger.NodeID, version wire.Protoc
 	if len(pending)+len(splits) == 0 {
 		return nil
 	}
-	log, offer := o.log, &wire.ChangeApprovals{}
+	log := o.log
+	offer := &wire.ChangeApprovals{AuthorityEpoch: log.directory.FindCompany(log.self.Cluster().Company).GetAuthorityEpoch()}
 	for _, approval := range pending {
 		if membership := approval.GetMembership(); membership != nil && !membership.HasApprover(receiver.Cluster().Company) {
 			continue
 		}
-		if log.collection.IsWithdrawn(approval.Change) {
+		// An adoption can name a later member, of which a removed one must not learn.
+		if log.collection.IsWithdrawn(approval.Change) || approval.IsAuthorityChange() && log.collection.HasRemoved(receiver.Cluster().Company) {
 			continue
 		}
 		if (approval.Seat == nil || o.canOfferSeat()) && approval.GetFormat().GetWireVersion() <= version {

@@ -69,7 +69,12 @@ func (p *changePool) handleOffer(from ledger.NodeID, offer *wire.ChangeApprovals
 	for _, offered := range p.changes {
 		delete(offered.senders, from)
 	}
-	for _, encoded := range offer.GetApprovals() {
+	approvals := offer.GetApprovals()
+	// The signatures are of a replaced key, or of one that this company has yet to accept.
+	if company := p.voter.log.directory.FindCompany(from.Cluster().Company); company != nil && company.GetAuthorityEpoch() != offer.GetAuthorityEpoch() {
+		approvals = nil
+	}
+	for _, encoded := range approvals {
 		if err = p.addApproval(from, encoded); err != nil {
 			break
 		}
@@ -150,6 +155,7 @@ func (p *changePool) update() {
 	})
 	for _, offered := range p.changes {
 		offered.isReady = offered.IsApplicable(log.history.committed) && p.hasEnoughOffers(offered) &&
+			log.directory.AcceptsCurrentKeys(log.history.committed, offered.Change, offered.ListApprovers(log.committee.Members)) &&
 			!log.exceedsEpochRate(offered.Change, log.env.Now()) && !log.awaitsDependentClosure(offered.GetMembership()) &&
 			(offered.AddedDependency == 0 || log.frontiers.CanGrowVector(log.history.committed))
 	}

@@ -66,7 +66,7 @@ func (l *collectionLog) verifySplit(evidence *ledger.SplitEvidence) error {
 		return consensus.ErrDeferred // The leader may know more of the dependency.
 	}
 	for _, approval := range evidence.Approvals {
-		if err := l.directory.VerifyApproval(l.logByID[evidence.Dependency].collection, approval); err != nil {
+		if err := l.directory.VerifyEarlierApproval(l.logByID[evidence.Dependency].collection, approval); err != nil {
 			return err
 		}
 	}

@@ -69,6 +69,7 @@ func (l *collectionLog) getStatus() node.CollectionStatus {
 		CheckpointHeight:   l.checkpoints.GetStable().Height,
 		Epoch:              l.committee.Epoch,
 		ClockSkewSeconds:   int64(l.getClockSkew() / time.Second),
+		AuthorityEpoch:     l.history.delivered.GetAuthorityEpochs().Find(l.self.Cluster().Company).GetEpoch(),
 		PendingChangeCount: l.offer.countAwaitedChanges(),
 		Format:             l.history.delivered.GetFormat(),
 		PendingWork:        l.describePendingWork(),

@@ -34,10 +34,13 @@ func AttachSignature(credential *wire.Credential, signature []byte) *wire.Signed
 	return signed
 }
 
-// VerifyCredential returns the content of signed, or nil unless the authority of its company has signed it.
+// VerifyCredential returns the content of signed, or nil unless the last authority key of its company has signed it.
 func VerifyCredential(directory *ledger.Directory, signed *wire.SignedCredential) *wire.Credential {
 	c, err := parseCredential(wire.Encode(signed))
-	if err != nil || c.isUser || c.buildVerifier(directory) == nil {
+	if err != nil || c.isUser {
+		return nil
+	}
+	if verifier, epoch := c.buildVerifier(directory); verifier == nil || epoch != directory.FindCompany(ledger.CompanyID(c.Company)).GetAuthorityEpoch() {
 		return nil
 	}
 	return &c.Credential
@@ -79,18 +82,22 @@ func parseCredential(encoded []byte) (*credential, error) {
 	return c, nil
 }
 
-// buildVerifier returns the verifier of the client's key, or nil unless the
-// authority of the credential's company signed it.
-func (c *credential) buildVerifier(directory *ledger.Directory) crypto.Verifier {
+// buildVerifier returns the verifier of the client's key, or nil unless an authority key of the
+// credential's company has signed it. It also returns the epoch of that key, which a block may not trust.
+func (c *credential) buildVerifier(directory *ledger.Directory) (_ crypto.Verifier, authorityEpoch uint32) {
 	company := directory.FindCompany(ledger.CompanyID(c.Company))
-	if company == nil || !c.isSignedBy(company.Authority) {
-		return nil
+	if company == nil {
+		return nil, 0
+	}
+	authorityEpoch, isSigned := company.FindSigningEpoch(0, c.isSignedBy)
+	if !isSigned {
+		return nil, 0
 	}
 	verifier, err := directory.Suite.NewVerifier(c.PublicKey)
 	if err != nil {
-		return nil
+		return nil, 0
 	}
-	return verifier
+	return verifier, authorityEpoch
 }
 
 func (c *credential) isValidAt(unixSeconds int64) bool {

@@ -33,8 +33,13 @@ type cachedCredential struct {
 	nameHash         ledger.Hash
 	author           string
 	format1ClientIDs []contract.ClientID
-	getVerifier      func() crypto.Verifier
+	checkSignature   func() (_ crypto.Verifier, authorityEpoch uint32)
 	dependencyChecks map[ledger.CollectionID]func() bool
+}
+
+func (c *cachedCredential) getVerifier() crypto.Verifier {
+	verifier, _ := c.checkSignature()
+	return verifier
 }
 
 func newCredentialCache(directory *ledger.Directory) *credentialCache {
@@ -91,7 +96,7 @@ func (c *credentialCache) loadCredential(digest ledger.Hash, encoded []byte) *ca
 		clientKey:        [crypto.PublicKeySize]byte(parsed.PublicKey),
 		format1ClientIDs: parsed.decodeFormat1ClientIDs(),
 		dependencyChecks: parsed.buildDependencyChecks(c.directory),
-		getVerifier:      sync.OnceValue(func() crypto.Verifier { return parsed.buildVerifier(c.directory) }),
+		checkSignature:   sync.OnceValues(func() (crypto.Verifier, uint32) { return parsed.buildVerifier(c.directory) }),
 	}
 	c.credentials.Add(digest, cached)
 	return cached

@@ -68,6 +68,23 @@ func (o *Opened) ApplyLimits(rules *ledger.Rules) {
 	}
 }
 
+// ApplyAuthorities makes o equal to a submission with a forged credential, unless epochs trusts the key that has signed that.
+// An executor that does not know the key yet therefore gets the same result. o may be nil.
+func (o *Opened) ApplyAuthorities(epochs ledger.AuthorityEpochs) {
+	if o == nil || o.credential == nil || o.format1 == nil && !o.isAuthentic {
+		return
+	}
+	if _, epoch := o.credential.checkSignature(); epochs.TrustsCredentials(ledger.CompanyID(o.credential.Company), epoch) {
+		return
+	}
+	if o.format1 != nil {
+		o.format1.signature = nil
+		return
+	}
+	o.certification, o.isAuthentic, o.IsExpensive, o.IsKeyClaimed, o.checkedShards = nil, false, false, false, 0
+	clear(o.Transactions)
+}
+
 // GetID returns the ID of the submission.
 func (o *Opened) GetID() ledger.SubmissionID { return o.id }
 
@@ -184,9 +201,10 @@ func (o *Opened) Admit(index int, header *ledger.Header) wire.Reason {
 		return wire.Reason_REASON_UNAUTHORIZED
 	case header.HasRemoved(ledger.CompanyID(envelope.Company)), !o.IsInScope(index, header), !o.credential.isValidAt(blockSeconds):
 		return wire.Reason_REASON_UNAUTHORIZED
-	case transaction.QueriesContracts && transaction.Query.Collection != 0 && !o.canInspectDependency(transaction, blockSeconds):
+	case transaction.QueriesContracts && transaction.Query.Collection != 0 && !o.canInspectDependency(transaction, header):
 		return wire.Reason_REASON_UNAUTHORIZED
-	case transaction.Revocation != nil && !IsRevocationBy(o.opener.directory.FindCompany(ledger.CompanyID(envelope.Company)), transaction.Revocation):
+	case transaction.Revocation != nil &&
+		!IsRevocationBy(header.GetAuthorityEpochs().RevertCompany(o.opener.directory.FindCompany(ledger.CompanyID(envelope.Company))), transaction.Revocation):
 		return wire.Reason_REASON_UNAUTHORIZED
 	}
 	shard, isCrossShard := transaction.Locate(o.opener.directory.ShardCount)
@@ -199,13 +217,17 @@ func (o *Opened) Admit(index int, header *ledger.Header) wire.Reason {
 
 // canInspectDependency reports whether the signer is a client of the dependency whose contracts transaction queries.
 // The right to read its records from another collection does not cover those.
-func (o *Opened) canInspectDependency(transaction *contract.Transaction, blockSeconds int64) bool {
+func (o *Opened) canInspectDependency(transaction *contract.Transaction, header *ledger.Header) bool {
 	if o.credential.Collection == 0 {
 		return true
 	}
 	shown, err := parseCredential(transaction.DependencyCredential)
-	return err == nil && shown.Collection == transaction.Query.Collection && shown.Company == o.credential.Company &&
-		bytes.Equal(shown.PublicKey, o.credential.PublicKey) && shown.isValidAt(blockSeconds) && shown.buildVerifier(o.opener.directory) != nil
+	if err != nil || shown.Collection != transaction.Query.Collection || shown.Company != o.credential.Company ||
+		!bytes.Equal(shown.PublicKey, o.credential.PublicKey) || !shown.isValidAt(header.TimestampNs/int64(time.Second)) {
+		return false
+	}
+	verifier, epoch := shown.buildVerifier(o.opener.directory)
+	return verifier != nil && header.GetAuthorityEpochs().TrustsCredentials(ledger.CompanyID(shown.Company), epoch)
 }
 
 // checkDependencyReads compares the collections that transaction reads with envelope's minimums and header's vector.

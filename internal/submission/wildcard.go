@@ -30,7 +30,7 @@ func (c *credential) buildDependencyChecks(directory *ledger.Directory) map[ledg
 		checks[ledger.CollectionID(id)] = sync.OnceValue(func() bool {
 			other, company := proto.CloneOf(&c.Credential), directory.FindCompany(ledger.CompanyID(c.Company))
 			other.Collection = id
-			return company != nil && company.Authority.Verify(frameCredential(wire.Encode(other)), signature)
+			return company != nil && company.RevertToEpoch(0).Authority.Verify(frameCredential(wire.Encode(other)), signature)
 		})
 	}
 	return checks

@@ -61,11 +61,11 @@ func (p *Profile) GetSignatures() []byte { return p.stored.Signatures }
 // Merge verifies an untrusted supplement, and returns the profile with its additions. hasChanged is false if it adds no
 // address and no credential. An earlier credential keeps its index.
 func (p *Profile) Merge(supplement *wire.Supplement) (merged *Profile, hasChanged bool, _ error) {
-	index := slices.IndexFunc(p.Directory.GetCompanies(), func(company *wire.Company) bool { return company.GetId() == p.Company })
-	if index < 0 {
+	company := ledger.FindEncodedCompany(p.Directory, ledger.CompanyID(p.Company))
+	if company == nil {
 		return nil, false, fmt.Errorf("company %d is not in the profile's directory", p.Company)
 	}
-	issuer, err := ledger.NewDirectory(&wire.Directory{Parameters: p.Directory.Parameters, Companies: p.Directory.Companies[index : index+1]}, crypto.NewSuite())
+	issuer, err := ledger.NewDirectory(&wire.Directory{Parameters: p.Directory.Parameters, Companies: []*wire.Company{company}}, crypto.NewSuite())
 	if err != nil {
 		return nil, false, err
 	}
@@ -92,6 +92,7 @@ func (p *Profile) mergeMoves(issuer *ledger.Directory, part *wire.SupplementPart
 		return false, err
 	}
 	p.Revision, p.stored.Moves = moves.Revision, part
+	hasChanged = p.retireAuthorities(moves.FirstTrustedEpoch)
 	for _, move := range moves.Moves {
 		for _, endpoint := range p.Orderers {
 			if endpoint.GetNode() == move.Endpoint.GetNode() && move.MovedAt >= p.issued.IssuedAt && endpoint.Address != move.Endpoint.GetAddress() {
@@ -149,9 +150,20 @@ func (p *Profile) mergeCredentials(issuer *ledger.Directory, supplement *wire.Su
 	}
 	p.stored.Collections, p.stored.ScopeIndexes, p.stored.Signatures = supplement.Collections, supplement.ScopeIndexes, supplement.Signatures
 	if len(followed.Directory.Collections) > len(p.Directory.Collections) || followed.IssuedAt >= p.IssuedAt {
+		firstTrustedEpoch := ledger.FindEncodedCompany(p.Directory, ledger.CompanyID(p.Company)).FirstTrustedEpoch
 		p.Directory, p.KeyRotations, p.IssuedAt = followed.Directory, followed.KeyRotations, followed.IssuedAt
+		p.retireAuthorities(firstTrustedEpoch)
 	}
 	return true, nil
+}
+
+// retireAuthorities makes the client refuse the orderers' certificates from before the authority epoch.
+func (p *Profile) retireAuthorities(epoch uint32) (hasChanged bool) {
+	company := ledger.FindEncodedCompany(p.Directory, ledger.CompanyID(p.Company))
+	if hasChanged = company != nil && epoch > company.FirstTrustedEpoch; hasChanged {
+		company.FirstTrustedEpoch = epoch
+	}
+	return hasChanged
 }
 
 func hasDescriptorsOf(later, earlier *wire.Directory) bool {

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -89,7 +90,8 @@ func (a *authenticator) verifyCertificate(certificate *x509.Certificate) (ledger
 	if company == nil {
 		return 0, fmt.Errorf("certificate of %s names an unknown company", id)
 	}
-	if err := a.checkIssuer(certificate, company, id.FormatName(company.Name)); err != nil {
+	issuer, err := a.checkIssuer(certificate, company, id.FormatName(company.Name))
+	if err != nil {
 		return 0, err
 	}
 	if a.isRetired(id, certificate) {
@@ -99,7 +101,7 @@ func (a *authenticator) verifyCertificate(certificate *x509.Certificate) (ledger
 		var node, generation uint32
 		_, err := fmt.Sscanf(unit, listedGenerationFormat, &node, &generation)
 		if listed := ledger.NodeID(node); err == nil && listed.Cluster().Company == company.ID && a.isPartnerOrderer(listed) {
-			a.partners.observeGeneration(company.TLSAuthority, listed, generation)
+			a.partners.observeGeneration(issuer, listed, generation)
 		}
 	}
 	return id, nil
@@ -116,7 +118,12 @@ func (a *authenticator) isRetired(id ledger.NodeID, certificate *x509.Certificat
 	company := a.directory.FindCompany(id.Cluster().Company)
 	generation, minimum := getCertificateGeneration(certificate), ledger.FindCertificateGeneration(company.CertificateGenerations, id)
 	if a.isPartnerOrderer(id) {
-		minimum = max(minimum, a.partners.observeGeneration(company.TLSAuthority, id, generation))
+		// Each CA has its own generations, so that a stolen one cannot retire its successor's certificates.
+		issuer := company.TLSAuthorities[0]
+		if len(company.TLSAuthorities) > 1 {
+			issuer, _ = FindIssuer(company, certificate)
+		}
+		minimum = max(minimum, a.partners.observeGeneration(issuer, id, generation))
 	}
 	if a.self.Role() == ledger.RoleClient && company.GetKeyGeneration(id) > 0 {
 		minimum = max(minimum, 1) // A profile does not list generation 1.
@@ -130,22 +137,33 @@ func getCertificateGeneration(certificate *x509.Certificate) uint32 {
 	return uint32(generation)
 }
 
-// checkIssuer returns an error unless company's CA signed the certificate of holder, and it is valid now.
-func (a *authenticator) checkIssuer(certificate *x509.Certificate, company *ledger.Company, holder string) error {
-	authority, err := x509.ParseCertificate(company.TLSAuthority)
-	if err != nil {
-		return fmt.Errorf("parse TLS authority of %s: %w", company.Name, err)
+// FindIssuer returns the DER certificate of the CA that has signed certificate, among those of company that are not retired.
+func FindIssuer(company *ledger.Company, certificate *x509.Certificate) (issuer []byte, err error) {
+	for _, issuer = range slices.Backward(company.TLSAuthorities) {
+		var authority *x509.Certificate
+		if authority, err = x509.ParseCertificate(issuer); err != nil {
+			return nil, fmt.Errorf("parse TLS authority of %s: %w", company.Name, err)
+		}
+		if err = certificate.CheckSignatureFrom(authority); err == nil {
+			return issuer, nil
+		}
 	}
-	if err := certificate.CheckSignatureFrom(authority); err != nil {
-		return fmt.Errorf("certificate of %s %w of %s: %w", holder, ErrForeignCertificate, company.Name, err)
+	return nil, fmt.Errorf("%w of %s, or that is new or retired: %w", ErrForeignCertificate, company.Name, err)
+}
+
+// checkIssuer is FindIssuer for the certificate of holder, which must also be valid now.
+func (a *authenticator) checkIssuer(certificate *x509.Certificate, company *ledger.Company, holder string) ([]byte, error) {
+	issuer, err := FindIssuer(company, certificate)
+	if err != nil {
+		return nil, fmt.Errorf("certificate of %s %w", holder, err)
 	}
 	// Filters and executors have no route to a time source.
 	hasClock := a.self.Role() == ledger.RoleClient || a.self.Role() == ledger.RoleOrderer
 	if now := time.Now(); hasClock && !a.ignoresValidityPeriod && (now.Before(certificate.NotBefore) || now.After(certificate.NotAfter)) {
-		return fmt.Errorf("certificate of %s is valid only from %s to %s", holder,
+		return nil, fmt.Errorf("certificate of %s is valid only from %s to %s", holder,
 			certificate.NotBefore.Format(time.RFC3339), certificate.NotAfter.Format(time.RFC3339))
 	}
-	return nil
+	return issuer, nil
 }
 
 // getCertificateIdentity returns the identity that a certificate names, or "" unless there is exactly one.

@@ -48,6 +48,13 @@ func HasOtherRevisionTag(encoded []byte, node ledger.NodeID, certificateRevision
 	return tags[certificateRevision] != nil
 }
 
+// HasSameIssuer reports whether two DER certificates are well-formed, and name the same CA.
+func HasSameIssuer(first, second []byte) bool {
+	a, firstErr := x509.ParseCertificate(first)
+	b, secondErr := x509.ParseCertificate(second)
+	return firstErr == nil && secondErr == nil && bytes.Equal(a.RawIssuer, b.RawIssuer)
+}
+
 // GetCertificateLifetime returns the Authority.Lifetime of a DER certificate, or zero if that is malformed.
 func GetCertificateLifetime(encoded []byte) time.Duration {
 	certificate, err := x509.ParseCertificate(encoded)
@@ -86,9 +93,9 @@ func findCertificateRevision(certificate *x509.Certificate) (revision uint64, fo
 
 // IsEarlierCertificate orders two certificates of one node by generation, then by revision, since the directory's clock can
 // step back, and otherwise by time. Once a node has connected with one, its earlier ones are refused, so that a replaced machine cannot
-// displace its successor. other may be nil.
+// displace its successor. other may be nil. Certificates of different CAs have no order, since the earlier CA's key may be stolen.
 func IsEarlierCertificate(certificate, other *x509.Certificate) bool {
-	if other == nil {
+	if other == nil || !bytes.Equal(certificate.RawIssuer, other.RawIssuer) {
 		return false
 	}
 	if generation, otherGeneration := getCertificateGeneration(certificate), getCertificateGeneration(other); generation != otherGeneration {

@@ -73,7 +73,7 @@ func FuzzIdentity(f *testing.F) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	directory := &ledger.Directory{Companies: []*ledger.Company{{ID: 1, TLSAuthority: authority.Certificate}}}
+	directory := &ledger.Directory{Companies: []*ledger.Company{{ID: 1, TLSAuthorities: [][]byte{authority.Certificate}}}}
 	f.Add(identity.Certificate, identity.PrivateKey)
 	f.Fuzz(func(t *testing.T, certificate, privateKey []byte) {
 		a, err := newAuthenticator(directory, ledger.NewClientID(1, 0), &wire.TlsIdentity{Certificate: certificate, PrivateKey: privateKey})

@@ -32,13 +32,10 @@ func VerifyNodeSignature(directory *ledger.Directory, node ledger.NodeID, encode
 		return errors.New("its certificate is malformed, or its node is unknown")
 	}
 	name := node.FormatName(company.Name)
-	authority, err := x509.ParseCertificate(company.TLSAuthority)
-	if err != nil {
-		return fmt.Errorf("parse TLS authority of %s: %w", company.Name, err)
+	if _, err := FindIssuer(company, certificate); err != nil {
+		return fmt.Errorf("its certificate %w", err)
 	}
 	switch generation := ledger.FindCertificateGeneration(company.CertificateGenerations, node); {
-	case certificate.CheckSignatureFrom(authority) != nil:
-		return fmt.Errorf("its certificate is not issued by the TLS authority of %s", company.Name)
 	case getCertificateIdentity(certificate) != formatIdentity(node):
 		return fmt.Errorf("its certificate is not that of %s", name)
 	case getCertificateGeneration(certificate) < generation:

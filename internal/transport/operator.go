@@ -53,7 +53,8 @@ func (a *authenticator) checkOperator(certificate *x509.Certificate) error {
 	if getCertificateGeneration(certificate) < ledger.FindCertificateGeneration(company.CertificateGenerations, ledger.OperatorCertificateID) {
 		return errors.New("certificate of an operator is revoked")
 	}
-	return a.checkIssuer(certificate, company, "an operator")
+	_, err := a.checkIssuer(certificate, company, "an operator")
+	return err
 }
 
 // guardedListener closes the connections from some addresses before it reads or writes.

@@ -22,6 +22,8 @@ type revocationNotices struct {
 	stored wire.RevocationFile
 }
 
+var errNoticeSignature = errors.New("certificate revocation has an invalid signature")
+
 func frameCertificateRevocation(fingerprints []byte) []byte {
 	return ledger.FrameMessage("certificate-revocation", fingerprints)
 }
@@ -44,7 +46,10 @@ func (n *Network) loadRevocationNotices(dataDirectory string) {
 	}
 	for _, notice := range stored.CertificateRevocations {
 		_, noticeErr := n.addRevocationNotice(notice)
-		err = errors.Join(err, noticeErr)
+		// The notices of a retired key name only certificates of its retired CA.
+		if !errors.Is(noticeErr, errNoticeSignature) || n.directory.FindCompany(n.self.Cluster().Company).FirstTrustedEpoch == 0 {
+			err = errors.Join(err, noticeErr)
+		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		n.logger.Error("ignoring revocations of client certificates", "path", n.notices.path, "cause", err)
@@ -58,8 +63,8 @@ func (n *Network) addRevocationNotice(notice *wire.CertificateRevocation) (isNew
 	if len(fingerprints) == 0 {
 		return false, err
 	}
-	if !n.directory.FindCompany(n.self.Cluster().Company).Authority.Verify(frameCertificateRevocation(notice.Fingerprints), notice.Signature) {
-		return false, errors.New("certificate revocation has an invalid signature")
+	if company := n.directory.FindCompany(n.self.Cluster().Company); !company.VerifyFromEpoch(company.FirstTrustedEpoch, frameCertificateRevocation(notice.Fingerprints), notice.Signature) {
+		return false, errNoticeSignature
 	}
 	maps.Copy(n.revokedClients, fingerprints)
 	n.notices.stored.CertificateRevocations = append(n.notices.stored.CertificateRevocations, proto.CloneOf(notice))
@@ -73,7 +78,9 @@ func (n *Network) isOwnOrdererLink(l *link) bool {
 // handleRevocationNotice takes a notice from a client, which gets an acknowledgment, or from another orderer of the company.
 func (n *Network) handleRevocationNotice(c *connection, notice *wire.CertificateRevocation) {
 	isNew, err := n.addRevocationNotice(notice)
-	if err != nil {
+	if errors.Is(err, errNoticeSignature) && n.isOwnOrdererLink(c.link) {
+		return // During a rotation, two honest orderers trust different keys. The sender repeats its notices at each connection.
+	} else if err != nil {
 		n.rejectInput(c, err)
 		return
 	}

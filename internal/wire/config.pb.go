@@ -115,7 +115,7 @@ type Company struct {
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// The DER certificate of the CA that issues the company's TLS certificates.
 	TlsAuthority []byte `protobuf:"bytes,3,opt,name=tls_authority,json=tlsAuthority,proto3" json:"tls_authority,omitempty"`
-	// The Ed25519 key that signs descriptors and client credentials.
+	// The Ed25519 key that signs descriptors and client credentials in authority epoch 0. It identifies the company for ever.
 	AuthorityKey []byte `protobuf:"bytes,4,opt,name=authority_key,json=authorityKey,proto3" json:"authority_key,omitempty"`
 	// One entry per shard. Omitted for readers that do not verify this company's nodes.
 	Clusters []*ClusterKeys `protobuf:"bytes,5,rep,name=clusters,proto3" json:"clusters,omitempty"`
@@ -123,8 +123,12 @@ type Company struct {
 	RetiredKeys []*RetiredKey `protobuf:"bytes,6,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
 	// One entry for each node that was replaced.
 	CertificateGenerations []*CertificateGeneration `protobuf:"bytes,7,rep,name=certificate_generations,json=certificateGenerations,proto3" json:"certificate_generations,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The successors of authority_key and tls_authority, from epoch 1. Since format 5.
+	LaterAuthorities []*Authority `protobuf:"bytes,8,rep,name=later_authorities,json=laterAuthorities,proto3" json:"later_authorities,omitempty"`
+	// The TLS authorities of earlier epochs are retired.
+	FirstTrustedEpoch uint32 `protobuf:"varint,9,opt,name=first_trusted_epoch,json=firstTrustedEpoch,proto3" json:"first_trusted_epoch,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Company) Reset() {
@@ -206,6 +210,100 @@ func (x *Company) GetCertificateGenerations() []*CertificateGeneration {
 	return nil
 }
 
+func (x *Company) GetLaterAuthorities() []*Authority {
+	if x != nil {
+		return x.LaterAuthorities
+	}
+	return nil
+}
+
+func (x *Company) GetFirstTrustedEpoch() uint32 {
+	if x != nil {
+		return x.FirstTrustedEpoch
+	}
+	return 0
+}
+
+// Authority is a company's pair of keys in one authority epoch.
+type Authority struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	AuthorityKey []byte                 `protobuf:"bytes,1,opt,name=authority_key,json=authorityKey,proto3" json:"authority_key,omitempty"`
+	TlsAuthority []byte                 `protobuf:"bytes,2,opt,name=tls_authority,json=tlsAuthority,proto3" json:"tls_authority,omitempty"`
+	// The digests of the release key certificates and the restarts that earlier keys have signed, and that stay valid.
+	KeptDigests [][]byte `protobuf:"bytes,3,rep,name=kept_digests,json=keptDigests,proto3" json:"kept_digests,omitempty"`
+	// The Ed25519 key that must sign the next Authority.
+	NextPin []byte `protobuf:"bytes,4,opt,name=next_pin,json=nextPin,proto3" json:"next_pin,omitempty"`
+	// Of the other fields, by the key that the epoch before has pinned.
+	Signature     []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Authority) Reset() {
+	*x = Authority{}
+	mi := &file_cordon_v1_config_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Authority) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Authority) ProtoMessage() {}
+
+func (x *Authority) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Authority.ProtoReflect.Descriptor instead.
+func (*Authority) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Authority) GetAuthorityKey() []byte {
+	if x != nil {
+		return x.AuthorityKey
+	}
+	return nil
+}
+
+func (x *Authority) GetTlsAuthority() []byte {
+	if x != nil {
+		return x.TlsAuthority
+	}
+	return nil
+}
+
+func (x *Authority) GetKeptDigests() [][]byte {
+	if x != nil {
+		return x.KeptDigests
+	}
+	return nil
+}
+
+func (x *Authority) GetNextPin() []byte {
+	if x != nil {
+		return x.NextPin
+	}
+	return nil
+}
+
+func (x *Authority) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // CertificateGeneration retires the TLS certificates of node that have a lower generation.
 type CertificateGeneration struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -217,7 +315,7 @@ type CertificateGeneration struct {
 
 func (x *CertificateGeneration) Reset() {
 	*x = CertificateGeneration{}
-	mi := &file_cordon_v1_config_proto_msgTypes[2]
+	mi := &file_cordon_v1_config_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +327,7 @@ func (x *CertificateGeneration) String() string {
 func (*CertificateGeneration) ProtoMessage() {}
 
 func (x *CertificateGeneration) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[2]
+	mi := &file_cordon_v1_config_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +340,7 @@ func (x *CertificateGeneration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateGeneration.ProtoReflect.Descriptor instead.
 func (*CertificateGeneration) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{2}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CertificateGeneration) GetNode() uint32 {
@@ -270,7 +368,7 @@ type RetiredKey struct {
 
 func (x *RetiredKey) Reset() {
 	*x = RetiredKey{}
-	mi := &file_cordon_v1_config_proto_msgTypes[3]
+	mi := &file_cordon_v1_config_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +380,7 @@ func (x *RetiredKey) String() string {
 func (*RetiredKey) ProtoMessage() {}
 
 func (x *RetiredKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[3]
+	mi := &file_cordon_v1_config_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +393,7 @@ func (x *RetiredKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredKey.ProtoReflect.Descriptor instead.
 func (*RetiredKey) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{3}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RetiredKey) GetOrderer() uint32 {
@@ -331,7 +429,7 @@ type ClusterKeys struct {
 
 func (x *ClusterKeys) Reset() {
 	*x = ClusterKeys{}
-	mi := &file_cordon_v1_config_proto_msgTypes[4]
+	mi := &file_cordon_v1_config_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +441,7 @@ func (x *ClusterKeys) String() string {
 func (*ClusterKeys) ProtoMessage() {}
 
 func (x *ClusterKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[4]
+	mi := &file_cordon_v1_config_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +454,7 @@ func (x *ClusterKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterKeys.ProtoReflect.Descriptor instead.
 func (*ClusterKeys) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{4}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClusterKeys) GetOrdererKeys() [][]byte {
@@ -412,7 +510,7 @@ type ReleaseKeyCertificate struct {
 
 func (x *ReleaseKeyCertificate) Reset() {
 	*x = ReleaseKeyCertificate{}
-	mi := &file_cordon_v1_config_proto_msgTypes[5]
+	mi := &file_cordon_v1_config_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +522,7 @@ func (x *ReleaseKeyCertificate) String() string {
 func (*ReleaseKeyCertificate) ProtoMessage() {}
 
 func (x *ReleaseKeyCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[5]
+	mi := &file_cordon_v1_config_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +535,7 @@ func (x *ReleaseKeyCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseKeyCertificate.ProtoReflect.Descriptor instead.
 func (*ReleaseKeyCertificate) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{5}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReleaseKeyCertificate) GetCompany() uint32 {
@@ -494,7 +592,7 @@ type ReleaseKeyAnnouncement struct {
 
 func (x *ReleaseKeyAnnouncement) Reset() {
 	*x = ReleaseKeyAnnouncement{}
-	mi := &file_cordon_v1_config_proto_msgTypes[6]
+	mi := &file_cordon_v1_config_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +604,7 @@ func (x *ReleaseKeyAnnouncement) String() string {
 func (*ReleaseKeyAnnouncement) ProtoMessage() {}
 
 func (x *ReleaseKeyAnnouncement) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[6]
+	mi := &file_cordon_v1_config_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +617,7 @@ func (x *ReleaseKeyAnnouncement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseKeyAnnouncement.ProtoReflect.Descriptor instead.
 func (*ReleaseKeyAnnouncement) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{6}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReleaseKeyAnnouncement) GetCertificate() []byte {
@@ -554,13 +652,15 @@ type Descriptor struct {
 	LaterFormatVersion uint32 `protobuf:"varint,7,opt,name=later_format_version,json=laterFormatVersion,proto3" json:"later_format_version,omitempty"`
 	// That format, if it is above 4.
 	LatestFormatVersion uint32 `protobuf:"varint,8,opt,name=latest_format_version,json=latestFormatVersion,proto3" json:"latest_format_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Header.authority_epochs at the genesis. Since format 5.
+	AuthorityEpochs []*AuthorityEpoch `protobuf:"bytes,9,rep,name=authority_epochs,json=authorityEpochs,proto3" json:"authority_epochs,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_cordon_v1_config_proto_msgTypes[7]
+	mi := &file_cordon_v1_config_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +672,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[7]
+	mi := &file_cordon_v1_config_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +685,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{7}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Descriptor) GetName() string {
@@ -644,6 +744,13 @@ func (x *Descriptor) GetLatestFormatVersion() uint32 {
 	return 0
 }
 
+func (x *Descriptor) GetAuthorityEpochs() []*AuthorityEpoch {
+	if x != nil {
+		return x.AuthorityEpochs
+	}
+	return nil
+}
+
 // Seat names the cluster that orders a collection for one member.
 type Seat struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -663,7 +770,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_cordon_v1_config_proto_msgTypes[8]
+	mi := &file_cordon_v1_config_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +782,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[8]
+	mi := &file_cordon_v1_config_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +795,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{8}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Seat) GetCompany() uint32 {
@@ -746,7 +853,7 @@ type KeyDelegation struct {
 
 func (x *KeyDelegation) Reset() {
 	*x = KeyDelegation{}
-	mi := &file_cordon_v1_config_proto_msgTypes[9]
+	mi := &file_cordon_v1_config_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +865,7 @@ func (x *KeyDelegation) String() string {
 func (*KeyDelegation) ProtoMessage() {}
 
 func (x *KeyDelegation) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[9]
+	mi := &file_cordon_v1_config_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +878,7 @@ func (x *KeyDelegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyDelegation.ProtoReflect.Descriptor instead.
 func (*KeyDelegation) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{9}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyDelegation) GetCollection() uint64 {
@@ -806,7 +913,7 @@ type SignedDescriptor struct {
 
 func (x *SignedDescriptor) Reset() {
 	*x = SignedDescriptor{}
-	mi := &file_cordon_v1_config_proto_msgTypes[10]
+	mi := &file_cordon_v1_config_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +925,7 @@ func (x *SignedDescriptor) String() string {
 func (*SignedDescriptor) ProtoMessage() {}
 
 func (x *SignedDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[10]
+	mi := &file_cordon_v1_config_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +938,7 @@ func (x *SignedDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedDescriptor.ProtoReflect.Descriptor instead.
 func (*SignedDescriptor) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{10}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SignedDescriptor) GetEncodedDescriptor() []byte {
@@ -866,7 +973,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_cordon_v1_config_proto_msgTypes[11]
+	mi := &file_cordon_v1_config_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +985,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[11]
+	mi := &file_cordon_v1_config_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +998,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{11}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Change) GetCollection() uint64 {
@@ -949,7 +1056,7 @@ type ChangeExtension struct {
 
 func (x *ChangeExtension) Reset() {
 	*x = ChangeExtension{}
-	mi := &file_cordon_v1_config_proto_msgTypes[12]
+	mi := &file_cordon_v1_config_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1068,7 @@ func (x *ChangeExtension) String() string {
 func (*ChangeExtension) ProtoMessage() {}
 
 func (x *ChangeExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[12]
+	mi := &file_cordon_v1_config_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1081,7 @@ func (x *ChangeExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeExtension.ProtoReflect.Descriptor instead.
 func (*ChangeExtension) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{12}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChangeExtension) GetMembership() *MembershipChange {
@@ -1009,7 +1116,7 @@ type SplitExtension struct {
 
 func (x *SplitExtension) Reset() {
 	*x = SplitExtension{}
-	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	mi := &file_cordon_v1_config_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1128,7 @@ func (x *SplitExtension) String() string {
 func (*SplitExtension) ProtoMessage() {}
 
 func (x *SplitExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[13]
+	mi := &file_cordon_v1_config_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1141,7 @@ func (x *SplitExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitExtension.ProtoReflect.Descriptor instead.
 func (*SplitExtension) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{13}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SplitExtension) GetEvidence() *SignedChange {
@@ -1042,6 +1149,114 @@ func (x *SplitExtension) GetEvidence() *SignedChange {
 		return x.Evidence
 	}
 	return nil
+}
+
+// AuthorityExtension decodes from the same bytes as a Change of format 5 or later.
+type AuthorityExtension struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Authority     *AuthorityChange       `protobuf:"bytes,22,opt,name=authority,proto3" json:"authority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuthorityExtension) Reset() {
+	*x = AuthorityExtension{}
+	mi := &file_cordon_v1_config_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuthorityExtension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuthorityExtension) ProtoMessage() {}
+
+func (x *AuthorityExtension) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuthorityExtension.ProtoReflect.Descriptor instead.
+func (*AuthorityExtension) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AuthorityExtension) GetAuthority() *AuthorityChange {
+	if x != nil {
+		return x.Authority
+	}
+	return nil
+}
+
+// AuthorityChange raises the epochs of some members in Header.authority_epochs or, as a retirement, the first_trusted_epoch of one.
+type AuthorityChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each has only a company and an epoch.
+	Epochs []*AuthorityEpoch `protobuf:"bytes,1,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	// A hash of those companies' keys, so that all approvers of an adoption mean the same ones.
+	KeysDigest    []byte `protobuf:"bytes,2,opt,name=keys_digest,json=keysDigest,proto3" json:"keys_digest,omitempty"`
+	IsRetirement  bool   `protobuf:"varint,3,opt,name=is_retirement,json=isRetirement,proto3" json:"is_retirement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuthorityChange) Reset() {
+	*x = AuthorityChange{}
+	mi := &file_cordon_v1_config_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuthorityChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuthorityChange) ProtoMessage() {}
+
+func (x *AuthorityChange) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_config_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuthorityChange.ProtoReflect.Descriptor instead.
+func (*AuthorityChange) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AuthorityChange) GetEpochs() []*AuthorityEpoch {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+func (x *AuthorityChange) GetKeysDigest() []byte {
+	if x != nil {
+		return x.KeysDigest
+	}
+	return nil
+}
+
+func (x *AuthorityChange) GetIsRetirement() bool {
+	if x != nil {
+		return x.IsRetirement
+	}
+	return false
 }
 
 // Addition adds a member. Its Change also rotates the key.
@@ -1056,7 +1271,7 @@ type Addition struct {
 
 func (x *Addition) Reset() {
 	*x = Addition{}
-	mi := &file_cordon_v1_config_proto_msgTypes[14]
+	mi := &file_cordon_v1_config_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1283,7 @@ func (x *Addition) String() string {
 func (*Addition) ProtoMessage() {}
 
 func (x *Addition) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[14]
+	mi := &file_cordon_v1_config_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1296,7 @@ func (x *Addition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addition.ProtoReflect.Descriptor instead.
 func (*Addition) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{14}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Addition) GetApprovers() []uint32 {
@@ -1111,7 +1326,7 @@ type MembershipChange struct {
 
 func (x *MembershipChange) Reset() {
 	*x = MembershipChange{}
-	mi := &file_cordon_v1_config_proto_msgTypes[15]
+	mi := &file_cordon_v1_config_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1338,7 @@ func (x *MembershipChange) String() string {
 func (*MembershipChange) ProtoMessage() {}
 
 func (x *MembershipChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[15]
+	mi := &file_cordon_v1_config_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1351,7 @@ func (x *MembershipChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipChange.ProtoReflect.Descriptor instead.
 func (*MembershipChange) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{15}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MembershipChange) GetApprovers() []uint32 {
@@ -1165,7 +1380,7 @@ type ChangeApproval struct {
 
 func (x *ChangeApproval) Reset() {
 	*x = ChangeApproval{}
-	mi := &file_cordon_v1_config_proto_msgTypes[16]
+	mi := &file_cordon_v1_config_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1392,7 @@ func (x *ChangeApproval) String() string {
 func (*ChangeApproval) ProtoMessage() {}
 
 func (x *ChangeApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[16]
+	mi := &file_cordon_v1_config_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1405,7 @@ func (x *ChangeApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeApproval.ProtoReflect.Descriptor instead.
 func (*ChangeApproval) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{16}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangeApproval) GetChange() []byte {
@@ -1244,7 +1459,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_cordon_v1_config_proto_msgTypes[17]
+	mi := &file_cordon_v1_config_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1471,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[17]
+	mi := &file_cordon_v1_config_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1484,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{17}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Directory) GetParameters() *Parameters {
@@ -1368,7 +1583,7 @@ type LaterMember struct {
 
 func (x *LaterMember) Reset() {
 	*x = LaterMember{}
-	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	mi := &file_cordon_v1_config_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1595,7 @@ func (x *LaterMember) String() string {
 func (*LaterMember) ProtoMessage() {}
 
 func (x *LaterMember) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[18]
+	mi := &file_cordon_v1_config_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1608,7 @@ func (x *LaterMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaterMember.ProtoReflect.Descriptor instead.
 func (*LaterMember) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{18}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LaterMember) GetCollection() uint64 {
@@ -1432,7 +1647,7 @@ type JoinPoint struct {
 
 func (x *JoinPoint) Reset() {
 	*x = JoinPoint{}
-	mi := &file_cordon_v1_config_proto_msgTypes[19]
+	mi := &file_cordon_v1_config_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1659,7 @@ func (x *JoinPoint) String() string {
 func (*JoinPoint) ProtoMessage() {}
 
 func (x *JoinPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[19]
+	mi := &file_cordon_v1_config_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1672,7 @@ func (x *JoinPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinPoint.ProtoReflect.Descriptor instead.
 func (*JoinPoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{19}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *JoinPoint) GetCollection() uint64 {
@@ -1502,7 +1717,7 @@ type LogRetention struct {
 
 func (x *LogRetention) Reset() {
 	*x = LogRetention{}
-	mi := &file_cordon_v1_config_proto_msgTypes[20]
+	mi := &file_cordon_v1_config_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1729,7 @@ func (x *LogRetention) String() string {
 func (*LogRetention) ProtoMessage() {}
 
 func (x *LogRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[20]
+	mi := &file_cordon_v1_config_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1742,7 @@ func (x *LogRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRetention.ProtoReflect.Descriptor instead.
 func (*LogRetention) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{20}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LogRetention) GetCollection() uint64 {
@@ -1563,7 +1778,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_cordon_v1_config_proto_msgTypes[21]
+	mi := &file_cordon_v1_config_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1790,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[21]
+	mi := &file_cordon_v1_config_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1803,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{21}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Endpoint) GetNode() uint32 {
@@ -1616,7 +1831,7 @@ type TlsIdentity struct {
 
 func (x *TlsIdentity) Reset() {
 	*x = TlsIdentity{}
-	mi := &file_cordon_v1_config_proto_msgTypes[22]
+	mi := &file_cordon_v1_config_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1843,7 @@ func (x *TlsIdentity) String() string {
 func (*TlsIdentity) ProtoMessage() {}
 
 func (x *TlsIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[22]
+	mi := &file_cordon_v1_config_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1856,7 @@ func (x *TlsIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TlsIdentity.ProtoReflect.Descriptor instead.
 func (*TlsIdentity) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{22}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TlsIdentity) GetCertificate() []byte {
@@ -1675,7 +1890,7 @@ type CollectionSecret struct {
 
 func (x *CollectionSecret) Reset() {
 	*x = CollectionSecret{}
-	mi := &file_cordon_v1_config_proto_msgTypes[23]
+	mi := &file_cordon_v1_config_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1902,7 @@ func (x *CollectionSecret) String() string {
 func (*CollectionSecret) ProtoMessage() {}
 
 func (x *CollectionSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[23]
+	mi := &file_cordon_v1_config_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1915,7 @@ func (x *CollectionSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionSecret.ProtoReflect.Descriptor instead.
 func (*CollectionSecret) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{23}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CollectionSecret) GetCollection() uint64 {
@@ -1756,7 +1971,7 @@ type KeyShare struct {
 
 func (x *KeyShare) Reset() {
 	*x = KeyShare{}
-	mi := &file_cordon_v1_config_proto_msgTypes[24]
+	mi := &file_cordon_v1_config_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1983,7 @@ func (x *KeyShare) String() string {
 func (*KeyShare) ProtoMessage() {}
 
 func (x *KeyShare) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[24]
+	mi := &file_cordon_v1_config_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1996,7 @@ func (x *KeyShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyShare.ProtoReflect.Descriptor instead.
 func (*KeyShare) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{24}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *KeyShare) GetPublicKey() []byte {
@@ -1867,6 +2082,8 @@ type NodeConfig struct {
 	UnfinishedAdditions []string `protobuf:"bytes,52,rep,name=unfinished_additions,json=unfinishedAdditions,proto3" json:"unfinished_additions,omitempty"`
 	// Orderers only, from the company's approval of format 5.
 	Supplements *SupplementSet `protobuf:"bytes,53,opt,name=supplements,proto3" json:"supplements,omitempty"`
+	// The Ed25519 key that must sign the company's first later Authority. No update replaces it. Since the approval of format 5.
+	AuthorityPin []byte `protobuf:"bytes,54,opt,name=authority_pin,json=authorityPin,proto3" json:"authority_pin,omitempty"`
 	// Only in the file: the SHA-256 of a NodeConfig with just directory, signing_seed, release_share, update_secret
 	// and the collection_secrets of format 1 with a key epoch above zero.
 	Checksum      []byte `protobuf:"bytes,50,opt,name=checksum,proto3" json:"checksum,omitempty"`
@@ -1876,7 +2093,7 @@ type NodeConfig struct {
 
 func (x *NodeConfig) Reset() {
 	*x = NodeConfig{}
-	mi := &file_cordon_v1_config_proto_msgTypes[25]
+	mi := &file_cordon_v1_config_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +2105,7 @@ func (x *NodeConfig) String() string {
 func (*NodeConfig) ProtoMessage() {}
 
 func (x *NodeConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[25]
+	mi := &file_cordon_v1_config_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +2118,7 @@ func (x *NodeConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeConfig.ProtoReflect.Descriptor instead.
 func (*NodeConfig) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{25}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeConfig) GetFormatVersion() uint32 {
@@ -2079,6 +2296,13 @@ func (x *NodeConfig) GetSupplements() *SupplementSet {
 	return nil
 }
 
+func (x *NodeConfig) GetAuthorityPin() []byte {
+	if x != nil {
+		return x.AuthorityPin
+	}
+	return nil
+}
+
 func (x *NodeConfig) GetChecksum() []byte {
 	if x != nil {
 		return x.Checksum
@@ -2108,7 +2332,7 @@ type ReshareState struct {
 
 func (x *ReshareState) Reset() {
 	*x = ReshareState{}
-	mi := &file_cordon_v1_config_proto_msgTypes[26]
+	mi := &file_cordon_v1_config_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2344,7 @@ func (x *ReshareState) String() string {
 func (*ReshareState) ProtoMessage() {}
 
 func (x *ReshareState) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[26]
+	mi := &file_cordon_v1_config_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2357,7 @@ func (x *ReshareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshareState.ProtoReflect.Descriptor instead.
 func (*ReshareState) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{26}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReshareState) GetRequestDigest() []byte {
@@ -2213,7 +2437,7 @@ type NodeUpdate struct {
 
 func (x *NodeUpdate) Reset() {
 	*x = NodeUpdate{}
-	mi := &file_cordon_v1_config_proto_msgTypes[27]
+	mi := &file_cordon_v1_config_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2449,7 @@ func (x *NodeUpdate) String() string {
 func (*NodeUpdate) ProtoMessage() {}
 
 func (x *NodeUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[27]
+	mi := &file_cordon_v1_config_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2462,7 @@ func (x *NodeUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUpdate.ProtoReflect.Descriptor instead.
 func (*NodeUpdate) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{27}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeUpdate) GetFormatVersion() uint32 {
@@ -2316,7 +2540,7 @@ type IssuedKeys struct {
 
 func (x *IssuedKeys) Reset() {
 	*x = IssuedKeys{}
-	mi := &file_cordon_v1_config_proto_msgTypes[28]
+	mi := &file_cordon_v1_config_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2552,7 @@ func (x *IssuedKeys) String() string {
 func (*IssuedKeys) ProtoMessage() {}
 
 func (x *IssuedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[28]
+	mi := &file_cordon_v1_config_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2565,7 @@ func (x *IssuedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuedKeys.ProtoReflect.Descriptor instead.
 func (*IssuedKeys) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{28}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *IssuedKeys) GetSecrets() []*CollectionSecret {
@@ -2375,7 +2599,7 @@ type MachineWiring struct {
 
 func (x *MachineWiring) Reset() {
 	*x = MachineWiring{}
-	mi := &file_cordon_v1_config_proto_msgTypes[29]
+	mi := &file_cordon_v1_config_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2611,7 @@ func (x *MachineWiring) String() string {
 func (*MachineWiring) ProtoMessage() {}
 
 func (x *MachineWiring) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[29]
+	mi := &file_cordon_v1_config_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2624,7 @@ func (x *MachineWiring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineWiring.ProtoReflect.Descriptor instead.
 func (*MachineWiring) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{29}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MachineWiring) GetMachine() string {
@@ -2453,7 +2677,7 @@ type PlannedInterface struct {
 
 func (x *PlannedInterface) Reset() {
 	*x = PlannedInterface{}
-	mi := &file_cordon_v1_config_proto_msgTypes[30]
+	mi := &file_cordon_v1_config_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2689,7 @@ func (x *PlannedInterface) String() string {
 func (*PlannedInterface) ProtoMessage() {}
 
 func (x *PlannedInterface) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[30]
+	mi := &file_cordon_v1_config_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2702,7 @@ func (x *PlannedInterface) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlannedInterface.ProtoReflect.Descriptor instead.
 func (*PlannedInterface) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{30}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PlannedInterface) GetName() string {
@@ -2524,7 +2748,7 @@ type ForbiddenEndpoint struct {
 
 func (x *ForbiddenEndpoint) Reset() {
 	*x = ForbiddenEndpoint{}
-	mi := &file_cordon_v1_config_proto_msgTypes[31]
+	mi := &file_cordon_v1_config_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2760,7 @@ func (x *ForbiddenEndpoint) String() string {
 func (*ForbiddenEndpoint) ProtoMessage() {}
 
 func (x *ForbiddenEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[31]
+	mi := &file_cordon_v1_config_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2773,7 @@ func (x *ForbiddenEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForbiddenEndpoint.ProtoReflect.Descriptor instead.
 func (*ForbiddenEndpoint) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{31}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ForbiddenEndpoint) GetNode() uint32 {
@@ -2604,7 +2828,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_cordon_v1_config_proto_msgTypes[32]
+	mi := &file_cordon_v1_config_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2840,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[32]
+	mi := &file_cordon_v1_config_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +2853,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{32}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Credential) GetCompany() uint32 {
@@ -2734,7 +2958,7 @@ type SignedCredential struct {
 
 func (x *SignedCredential) Reset() {
 	*x = SignedCredential{}
-	mi := &file_cordon_v1_config_proto_msgTypes[33]
+	mi := &file_cordon_v1_config_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2970,7 @@ func (x *SignedCredential) String() string {
 func (*SignedCredential) ProtoMessage() {}
 
 func (x *SignedCredential) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[33]
+	mi := &file_cordon_v1_config_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2983,7 @@ func (x *SignedCredential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedCredential.ProtoReflect.Descriptor instead.
 func (*SignedCredential) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{33}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SignedCredential) GetCredential() []byte {
@@ -2789,7 +3013,7 @@ type CredentialExtension struct {
 
 func (x *CredentialExtension) Reset() {
 	*x = CredentialExtension{}
-	mi := &file_cordon_v1_config_proto_msgTypes[34]
+	mi := &file_cordon_v1_config_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +3025,7 @@ func (x *CredentialExtension) String() string {
 func (*CredentialExtension) ProtoMessage() {}
 
 func (x *CredentialExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[34]
+	mi := &file_cordon_v1_config_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +3038,7 @@ func (x *CredentialExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialExtension.ProtoReflect.Descriptor instead.
 func (*CredentialExtension) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{34}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CredentialExtension) GetDependencyProofs() []byte {
@@ -2846,7 +3070,7 @@ type ClientProfile struct {
 
 func (x *ClientProfile) Reset() {
 	*x = ClientProfile{}
-	mi := &file_cordon_v1_config_proto_msgTypes[35]
+	mi := &file_cordon_v1_config_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +3082,7 @@ func (x *ClientProfile) String() string {
 func (*ClientProfile) ProtoMessage() {}
 
 func (x *ClientProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[35]
+	mi := &file_cordon_v1_config_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +3095,7 @@ func (x *ClientProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientProfile.ProtoReflect.Descriptor instead.
 func (*ClientProfile) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{35}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ClientProfile) GetFormatVersion() uint32 {
@@ -2958,7 +3182,7 @@ type ClientSuspension struct {
 
 func (x *ClientSuspension) Reset() {
 	*x = ClientSuspension{}
-	mi := &file_cordon_v1_config_proto_msgTypes[36]
+	mi := &file_cordon_v1_config_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2970,7 +3194,7 @@ func (x *ClientSuspension) String() string {
 func (*ClientSuspension) ProtoMessage() {}
 
 func (x *ClientSuspension) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[36]
+	mi := &file_cordon_v1_config_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2983,7 +3207,7 @@ func (x *ClientSuspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientSuspension.ProtoReflect.Descriptor instead.
 func (*ClientSuspension) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{36}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ClientSuspension) GetLastIssueSeconds() int64 {
@@ -3018,7 +3242,7 @@ type Supplement struct {
 
 func (x *Supplement) Reset() {
 	*x = Supplement{}
-	mi := &file_cordon_v1_config_proto_msgTypes[37]
+	mi := &file_cordon_v1_config_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3030,7 +3254,7 @@ func (x *Supplement) String() string {
 func (*Supplement) ProtoMessage() {}
 
 func (x *Supplement) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[37]
+	mi := &file_cordon_v1_config_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3043,7 +3267,7 @@ func (x *Supplement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Supplement.ProtoReflect.Descriptor instead.
 func (*Supplement) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{37}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Supplement) GetMoves() *SupplementPart {
@@ -3092,7 +3316,7 @@ type SupplementPart struct {
 
 func (x *SupplementPart) Reset() {
 	*x = SupplementPart{}
-	mi := &file_cordon_v1_config_proto_msgTypes[38]
+	mi := &file_cordon_v1_config_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3104,7 +3328,7 @@ func (x *SupplementPart) String() string {
 func (*SupplementPart) ProtoMessage() {}
 
 func (x *SupplementPart) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[38]
+	mi := &file_cordon_v1_config_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3117,7 +3341,7 @@ func (x *SupplementPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupplementPart.ProtoReflect.Descriptor instead.
 func (*SupplementPart) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{38}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SupplementPart) GetContent() []byte {
@@ -3138,15 +3362,17 @@ func (x *SupplementPart) GetSignature() []byte {
 type OrdererMoves struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That of the update.
-	Revision      uint64         `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	Moves         []*OrdererMove `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revision uint64         `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Moves    []*OrdererMove `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`
+	// That of the company's manifest.
+	FirstTrustedEpoch uint32 `protobuf:"varint,3,opt,name=first_trusted_epoch,json=firstTrustedEpoch,proto3" json:"first_trusted_epoch,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *OrdererMoves) Reset() {
 	*x = OrdererMoves{}
-	mi := &file_cordon_v1_config_proto_msgTypes[39]
+	mi := &file_cordon_v1_config_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3158,7 +3384,7 @@ func (x *OrdererMoves) String() string {
 func (*OrdererMoves) ProtoMessage() {}
 
 func (x *OrdererMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[39]
+	mi := &file_cordon_v1_config_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3171,7 +3397,7 @@ func (x *OrdererMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdererMoves.ProtoReflect.Descriptor instead.
 func (*OrdererMoves) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{39}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *OrdererMoves) GetRevision() uint64 {
@@ -3188,6 +3414,13 @@ func (x *OrdererMoves) GetMoves() []*OrdererMove {
 	return nil
 }
 
+func (x *OrdererMoves) GetFirstTrustedEpoch() uint32 {
+	if x != nil {
+		return x.FirstTrustedEpoch
+	}
+	return 0
+}
+
 // OrdererMove replaces an address in the profiles that were issued until moved_at, in Unix seconds.
 type OrdererMove struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3199,7 +3432,7 @@ type OrdererMove struct {
 
 func (x *OrdererMove) Reset() {
 	*x = OrdererMove{}
-	mi := &file_cordon_v1_config_proto_msgTypes[40]
+	mi := &file_cordon_v1_config_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +3444,7 @@ func (x *OrdererMove) String() string {
 func (*OrdererMove) ProtoMessage() {}
 
 func (x *OrdererMove) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[40]
+	mi := &file_cordon_v1_config_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +3457,7 @@ func (x *OrdererMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdererMove.ProtoReflect.Descriptor instead.
 func (*OrdererMove) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{40}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *OrdererMove) GetEndpoint() *Endpoint {
@@ -3255,7 +3488,7 @@ type FollowedCollections struct {
 
 func (x *FollowedCollections) Reset() {
 	*x = FollowedCollections{}
-	mi := &file_cordon_v1_config_proto_msgTypes[41]
+	mi := &file_cordon_v1_config_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3267,7 +3500,7 @@ func (x *FollowedCollections) String() string {
 func (*FollowedCollections) ProtoMessage() {}
 
 func (x *FollowedCollections) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[41]
+	mi := &file_cordon_v1_config_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3280,7 +3513,7 @@ func (x *FollowedCollections) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowedCollections.ProtoReflect.Descriptor instead.
 func (*FollowedCollections) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{41}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FollowedCollections) GetDirectory() *Directory {
@@ -3324,7 +3557,7 @@ type SupplementSet struct {
 
 func (x *SupplementSet) Reset() {
 	*x = SupplementSet{}
-	mi := &file_cordon_v1_config_proto_msgTypes[42]
+	mi := &file_cordon_v1_config_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3336,7 +3569,7 @@ func (x *SupplementSet) String() string {
 func (*SupplementSet) ProtoMessage() {}
 
 func (x *SupplementSet) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[42]
+	mi := &file_cordon_v1_config_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3349,7 +3582,7 @@ func (x *SupplementSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupplementSet.ProtoReflect.Descriptor instead.
 func (*SupplementSet) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{42}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SupplementSet) GetMoves() *SupplementPart {
@@ -3385,7 +3618,7 @@ type SupplementCohort struct {
 
 func (x *SupplementCohort) Reset() {
 	*x = SupplementCohort{}
-	mi := &file_cordon_v1_config_proto_msgTypes[43]
+	mi := &file_cordon_v1_config_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3397,7 +3630,7 @@ func (x *SupplementCohort) String() string {
 func (*SupplementCohort) ProtoMessage() {}
 
 func (x *SupplementCohort) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[43]
+	mi := &file_cordon_v1_config_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3410,7 +3643,7 @@ func (x *SupplementCohort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupplementCohort.ProtoReflect.Descriptor instead.
 func (*SupplementCohort) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{43}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SupplementCohort) GetScopeIndexes() []uint32 {
@@ -3438,7 +3671,7 @@ type SupplementRequest struct {
 
 func (x *SupplementRequest) Reset() {
 	*x = SupplementRequest{}
-	mi := &file_cordon_v1_config_proto_msgTypes[44]
+	mi := &file_cordon_v1_config_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3450,7 +3683,7 @@ func (x *SupplementRequest) String() string {
 func (*SupplementRequest) ProtoMessage() {}
 
 func (x *SupplementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cordon_v1_config_proto_msgTypes[44]
+	mi := &file_cordon_v1_config_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3463,7 +3696,7 @@ func (x *SupplementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupplementRequest.ProtoReflect.Descriptor instead.
 func (*SupplementRequest) Descriptor() ([]byte, []int) {
-	return file_cordon_v1_config_proto_rawDescGZIP(), []int{44}
+	return file_cordon_v1_config_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SupplementRequest) GetSignaturesDigest() []byte {
@@ -3486,7 +3719,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x0eorderer_faults\x18\x03 \x01(\rR\rordererFaults\x12'\n" +
 	"\x0fexecutor_faults\x18\x04 \x01(\rR\x0eexecutorFaults\x12#\n" +
 	"\rfilter_faults\x18\x05 \x01(\rR\ffilterFaults\x12)\n" +
-	"\x10checkpoint_bytes\x18\x06 \x01(\x04R\x0fcheckpointBytes\"\xc0\x02\n" +
+	"\x10checkpoint_bytes\x18\x06 \x01(\x04R\x0fcheckpointBytes\"\xb3\x03\n" +
 	"\aCompany\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -3494,7 +3727,15 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\rauthority_key\x18\x04 \x01(\fR\fauthorityKey\x122\n" +
 	"\bclusters\x18\x05 \x03(\v2\x16.cordon.v1.ClusterKeysR\bclusters\x128\n" +
 	"\fretired_keys\x18\x06 \x03(\v2\x15.cordon.v1.RetiredKeyR\vretiredKeys\x12Y\n" +
-	"\x17certificate_generations\x18\a \x03(\v2 .cordon.v1.CertificateGenerationR\x16certificateGenerations\"K\n" +
+	"\x17certificate_generations\x18\a \x03(\v2 .cordon.v1.CertificateGenerationR\x16certificateGenerations\x12A\n" +
+	"\x11later_authorities\x18\b \x03(\v2\x14.cordon.v1.AuthorityR\x10laterAuthorities\x12.\n" +
+	"\x13first_trusted_epoch\x18\t \x01(\rR\x11firstTrustedEpoch\"\xb1\x01\n" +
+	"\tAuthority\x12#\n" +
+	"\rauthority_key\x18\x01 \x01(\fR\fauthorityKey\x12#\n" +
+	"\rtls_authority\x18\x02 \x01(\fR\ftlsAuthority\x12!\n" +
+	"\fkept_digests\x18\x03 \x03(\fR\vkeptDigests\x12\x19\n" +
+	"\bnext_pin\x18\x04 \x01(\fR\anextPin\x12\x1c\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\"K\n" +
 	"\x15CertificateGeneration\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1e\n" +
 	"\n" +
@@ -3525,7 +3766,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x16ReleaseKeyAnnouncement\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1d\n" +
 	"\n" +
-	"share_keys\x18\x02 \x03(\fR\tshareKeys\"\xc2\x02\n" +
+	"share_keys\x18\x02 \x03(\fR\tshareKeys\"\x88\x03\n" +
 	"\n" +
 	"Descriptor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
@@ -3536,7 +3777,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\fgenesis_macs\x18\x05 \x03(\fR\vgenesisMacs\x12%\n" +
 	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\x120\n" +
 	"\x14later_format_version\x18\a \x01(\rR\x12laterFormatVersion\x122\n" +
-	"\x15latest_format_version\x18\b \x01(\rR\x13latestFormatVersion\"\xbc\x01\n" +
+	"\x15latest_format_version\x18\b \x01(\rR\x13latestFormatVersion\x12D\n" +
+	"\x10authority_epochs\x18\t \x03(\v2\x19.cordon.v1.AuthorityEpochR\x0fauthorityEpochs\"\xbc\x01\n" +
 	"\x04Seat\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\rR\acompany\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12!\n" +
@@ -3556,7 +3798,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x12encoded_descriptor\x18\x01 \x01(\fR\x11encodedDescriptor\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x02 \x03(\fR\n" +
-	"signatures\"\xf3\x01\n" +
+	"signatures\"\xf9\x01\n" +
 	"\x06Change\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -3566,7 +3808,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x04 \x01(\fR\tpublicKey\x12#\n" +
 	"\x04seat\x18\x05 \x01(\v2\x0f.cordon.v1.SeatR\x04seat\x12%\n" +
-	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersionJ\x04\b\a\x10\bJ\x04\b\f\x10\rJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16\"\xc9\x01\n" +
+	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersionJ\x04\b\a\x10\bJ\x04\b\f\x10\rJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16J\x04\b\x16\x10\x17\"\xc9\x01\n" +
 	"\x0fChangeExtension\x12;\n" +
 	"\n" +
 	"membership\x18\a \x01(\v2\x1b.cordon.v1.MembershipChangeR\n" +
@@ -3574,7 +3816,14 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x11version_retention\x18\x14 \x01(\v2\x1b.cordon.v1.VersionRetentionR\x10versionRetention\x12/\n" +
 	"\baddition\x18\f \x01(\v2\x13.cordon.v1.AdditionR\baddition\"E\n" +
 	"\x0eSplitExtension\x123\n" +
-	"\bevidence\x18\x15 \x01(\v2\x17.cordon.v1.SignedChangeR\bevidence\"M\n" +
+	"\bevidence\x18\x15 \x01(\v2\x17.cordon.v1.SignedChangeR\bevidence\"N\n" +
+	"\x12AuthorityExtension\x128\n" +
+	"\tauthority\x18\x16 \x01(\v2\x1a.cordon.v1.AuthorityChangeR\tauthority\"\x8a\x01\n" +
+	"\x0fAuthorityChange\x121\n" +
+	"\x06epochs\x18\x01 \x03(\v2\x19.cordon.v1.AuthorityEpochR\x06epochs\x12\x1f\n" +
+	"\vkeys_digest\x18\x02 \x01(\fR\n" +
+	"keysDigest\x12#\n" +
+	"\ris_retirement\x18\x03 \x01(\bR\fisRetirement\"M\n" +
 	"\bAddition\x12\x1c\n" +
 	"\tapprovers\x18\x01 \x03(\rR\tapprovers\x12#\n" +
 	"\x04seat\x18\x02 \x01(\v2\x0f.cordon.v1.SeatR\x04seat\"H\n" +
@@ -3643,7 +3892,7 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\amac_key\x18\x02 \x01(\fR\x06macKey\x12\x16\n" +
 	"\x06scalar\x18\x03 \x01(\fR\x06scalar\x12+\n" +
 	"\x11verification_keys\x18\x04 \x03(\fR\x10verificationKeys\x12\"\n" +
-	"\rmac_key_check\x18\x05 \x01(\fR\vmacKeyCheck\"\x81\t\n" +
+	"\rmac_key_check\x18\x05 \x01(\fR\vmacKeyCheck\"\xa6\t\n" +
 	"\n" +
 	"NodeConfig\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
@@ -3671,7 +3920,8 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x0eescrow_secrets\x18! \x03(\fR\rescrowSecrets\x12'\n" +
 	"\x0frequired_format\x183 \x01(\rR\x0erequiredFormat\x121\n" +
 	"\x14unfinished_additions\x184 \x03(\tR\x13unfinishedAdditions\x12:\n" +
-	"\vsupplements\x185 \x01(\v2\x18.cordon.v1.SupplementSetR\vsupplements\x12\x1a\n" +
+	"\vsupplements\x185 \x01(\v2\x18.cordon.v1.SupplementSetR\vsupplements\x12#\n" +
+	"\rauthority_pin\x186 \x01(\fR\fauthorityPin\x12\x1a\n" +
 	"\bchecksum\x182 \x01(\fR\bchecksum\"\xcf\x02\n" +
 	"\fReshareState\x12%\n" +
 	"\x0erequest_digest\x18\x01 \x01(\fR\rrequestDigest\x12)\n" +
@@ -3768,10 +4018,11 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x0eprofile_digest\x18\x05 \x01(\fR\rprofileDigest\"H\n" +
 	"\x0eSupplementPart\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"X\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x88\x01\n" +
 	"\fOrdererMoves\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12,\n" +
-	"\x05moves\x18\x02 \x03(\v2\x16.cordon.v1.OrdererMoveR\x05moves\"Y\n" +
+	"\x05moves\x18\x02 \x03(\v2\x16.cordon.v1.OrdererMoveR\x05moves\x12.\n" +
+	"\x13first_trusted_epoch\x18\x03 \x01(\rR\x11firstTrustedEpoch\"Y\n" +
 	"\vOrdererMove\x12/\n" +
 	"\bendpoint\x18\x01 \x01(\v2\x13.cordon.v1.EndpointR\bendpoint\x12\x19\n" +
 	"\bmoved_at\x18\x02 \x01(\x03R\amovedAt\"\xcd\x01\n" +
@@ -3802,115 +4053,123 @@ func file_cordon_v1_config_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_config_proto_rawDescData
 }
 
-var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_cordon_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_cordon_v1_config_proto_goTypes = []any{
 	(*Parameters)(nil),             // 0: cordon.v1.Parameters
 	(*Company)(nil),                // 1: cordon.v1.Company
-	(*CertificateGeneration)(nil),  // 2: cordon.v1.CertificateGeneration
-	(*RetiredKey)(nil),             // 3: cordon.v1.RetiredKey
-	(*ClusterKeys)(nil),            // 4: cordon.v1.ClusterKeys
-	(*ReleaseKeyCertificate)(nil),  // 5: cordon.v1.ReleaseKeyCertificate
-	(*ReleaseKeyAnnouncement)(nil), // 6: cordon.v1.ReleaseKeyAnnouncement
-	(*Descriptor)(nil),             // 7: cordon.v1.Descriptor
-	(*Seat)(nil),                   // 8: cordon.v1.Seat
-	(*KeyDelegation)(nil),          // 9: cordon.v1.KeyDelegation
-	(*SignedDescriptor)(nil),       // 10: cordon.v1.SignedDescriptor
-	(*Change)(nil),                 // 11: cordon.v1.Change
-	(*ChangeExtension)(nil),        // 12: cordon.v1.ChangeExtension
-	(*SplitExtension)(nil),         // 13: cordon.v1.SplitExtension
-	(*Addition)(nil),               // 14: cordon.v1.Addition
-	(*MembershipChange)(nil),       // 15: cordon.v1.MembershipChange
-	(*ChangeApproval)(nil),         // 16: cordon.v1.ChangeApproval
-	(*Directory)(nil),              // 17: cordon.v1.Directory
-	(*LaterMember)(nil),            // 18: cordon.v1.LaterMember
-	(*JoinPoint)(nil),              // 19: cordon.v1.JoinPoint
-	(*LogRetention)(nil),           // 20: cordon.v1.LogRetention
-	(*Endpoint)(nil),               // 21: cordon.v1.Endpoint
-	(*TlsIdentity)(nil),            // 22: cordon.v1.TlsIdentity
-	(*CollectionSecret)(nil),       // 23: cordon.v1.CollectionSecret
-	(*KeyShare)(nil),               // 24: cordon.v1.KeyShare
-	(*NodeConfig)(nil),             // 25: cordon.v1.NodeConfig
-	(*ReshareState)(nil),           // 26: cordon.v1.ReshareState
-	(*NodeUpdate)(nil),             // 27: cordon.v1.NodeUpdate
-	(*IssuedKeys)(nil),             // 28: cordon.v1.IssuedKeys
-	(*MachineWiring)(nil),          // 29: cordon.v1.MachineWiring
-	(*PlannedInterface)(nil),       // 30: cordon.v1.PlannedInterface
-	(*ForbiddenEndpoint)(nil),      // 31: cordon.v1.ForbiddenEndpoint
-	(*Credential)(nil),             // 32: cordon.v1.Credential
-	(*SignedCredential)(nil),       // 33: cordon.v1.SignedCredential
-	(*CredentialExtension)(nil),    // 34: cordon.v1.CredentialExtension
-	(*ClientProfile)(nil),          // 35: cordon.v1.ClientProfile
-	(*ClientSuspension)(nil),       // 36: cordon.v1.ClientSuspension
-	(*Supplement)(nil),             // 37: cordon.v1.Supplement
-	(*SupplementPart)(nil),         // 38: cordon.v1.SupplementPart
-	(*OrdererMoves)(nil),           // 39: cordon.v1.OrdererMoves
-	(*OrdererMove)(nil),            // 40: cordon.v1.OrdererMove
-	(*FollowedCollections)(nil),    // 41: cordon.v1.FollowedCollections
-	(*SupplementSet)(nil),          // 42: cordon.v1.SupplementSet
-	(*SupplementCohort)(nil),       // 43: cordon.v1.SupplementCohort
-	(*SupplementRequest)(nil),      // 44: cordon.v1.SupplementRequest
-	(*VersionRetention)(nil),       // 45: cordon.v1.VersionRetention
-	(*SignedChange)(nil),           // 46: cordon.v1.SignedChange
-	(*Restart)(nil),                // 47: cordon.v1.Restart
-	(*RestorePlan)(nil),            // 48: cordon.v1.RestorePlan
+	(*Authority)(nil),              // 2: cordon.v1.Authority
+	(*CertificateGeneration)(nil),  // 3: cordon.v1.CertificateGeneration
+	(*RetiredKey)(nil),             // 4: cordon.v1.RetiredKey
+	(*ClusterKeys)(nil),            // 5: cordon.v1.ClusterKeys
+	(*ReleaseKeyCertificate)(nil),  // 6: cordon.v1.ReleaseKeyCertificate
+	(*ReleaseKeyAnnouncement)(nil), // 7: cordon.v1.ReleaseKeyAnnouncement
+	(*Descriptor)(nil),             // 8: cordon.v1.Descriptor
+	(*Seat)(nil),                   // 9: cordon.v1.Seat
+	(*KeyDelegation)(nil),          // 10: cordon.v1.KeyDelegation
+	(*SignedDescriptor)(nil),       // 11: cordon.v1.SignedDescriptor
+	(*Change)(nil),                 // 12: cordon.v1.Change
+	(*ChangeExtension)(nil),        // 13: cordon.v1.ChangeExtension
+	(*SplitExtension)(nil),         // 14: cordon.v1.SplitExtension
+	(*AuthorityExtension)(nil),     // 15: cordon.v1.AuthorityExtension
+	(*AuthorityChange)(nil),        // 16: cordon.v1.AuthorityChange
+	(*Addition)(nil),               // 17: cordon.v1.Addition
+	(*MembershipChange)(nil),       // 18: cordon.v1.MembershipChange
+	(*ChangeApproval)(nil),         // 19: cordon.v1.ChangeApproval
+	(*Directory)(nil),              // 20: cordon.v1.Directory
+	(*LaterMember)(nil),            // 21: cordon.v1.LaterMember
+	(*JoinPoint)(nil),              // 22: cordon.v1.JoinPoint
+	(*LogRetention)(nil),           // 23: cordon.v1.LogRetention
+	(*Endpoint)(nil),               // 24: cordon.v1.Endpoint
+	(*TlsIdentity)(nil),            // 25: cordon.v1.TlsIdentity
+	(*CollectionSecret)(nil),       // 26: cordon.v1.CollectionSecret
+	(*KeyShare)(nil),               // 27: cordon.v1.KeyShare
+	(*NodeConfig)(nil),             // 28: cordon.v1.NodeConfig
+	(*ReshareState)(nil),           // 29: cordon.v1.ReshareState
+	(*NodeUpdate)(nil),             // 30: cordon.v1.NodeUpdate
+	(*IssuedKeys)(nil),             // 31: cordon.v1.IssuedKeys
+	(*MachineWiring)(nil),          // 32: cordon.v1.MachineWiring
+	(*PlannedInterface)(nil),       // 33: cordon.v1.PlannedInterface
+	(*ForbiddenEndpoint)(nil),      // 34: cordon.v1.ForbiddenEndpoint
+	(*Credential)(nil),             // 35: cordon.v1.Credential
+	(*SignedCredential)(nil),       // 36: cordon.v1.SignedCredential
+	(*CredentialExtension)(nil),    // 37: cordon.v1.CredentialExtension
+	(*ClientProfile)(nil),          // 38: cordon.v1.ClientProfile
+	(*ClientSuspension)(nil),       // 39: cordon.v1.ClientSuspension
+	(*Supplement)(nil),             // 40: cordon.v1.Supplement
+	(*SupplementPart)(nil),         // 41: cordon.v1.SupplementPart
+	(*OrdererMoves)(nil),           // 42: cordon.v1.OrdererMoves
+	(*OrdererMove)(nil),            // 43: cordon.v1.OrdererMove
+	(*FollowedCollections)(nil),    // 44: cordon.v1.FollowedCollections
+	(*SupplementSet)(nil),          // 45: cordon.v1.SupplementSet
+	(*SupplementCohort)(nil),       // 46: cordon.v1.SupplementCohort
+	(*SupplementRequest)(nil),      // 47: cordon.v1.SupplementRequest
+	(*AuthorityEpoch)(nil),         // 48: cordon.v1.AuthorityEpoch
+	(*VersionRetention)(nil),       // 49: cordon.v1.VersionRetention
+	(*SignedChange)(nil),           // 50: cordon.v1.SignedChange
+	(*Restart)(nil),                // 51: cordon.v1.Restart
+	(*RestorePlan)(nil),            // 52: cordon.v1.RestorePlan
 }
 var file_cordon_v1_config_proto_depIdxs = []int32{
-	4,  // 0: cordon.v1.Company.clusters:type_name -> cordon.v1.ClusterKeys
-	3,  // 1: cordon.v1.Company.retired_keys:type_name -> cordon.v1.RetiredKey
-	2,  // 2: cordon.v1.Company.certificate_generations:type_name -> cordon.v1.CertificateGeneration
-	8,  // 3: cordon.v1.Descriptor.committee:type_name -> cordon.v1.Seat
-	8,  // 4: cordon.v1.Change.seat:type_name -> cordon.v1.Seat
-	15, // 5: cordon.v1.ChangeExtension.membership:type_name -> cordon.v1.MembershipChange
-	45, // 6: cordon.v1.ChangeExtension.version_retention:type_name -> cordon.v1.VersionRetention
-	14, // 7: cordon.v1.ChangeExtension.addition:type_name -> cordon.v1.Addition
-	46, // 8: cordon.v1.SplitExtension.evidence:type_name -> cordon.v1.SignedChange
-	8,  // 9: cordon.v1.Addition.seat:type_name -> cordon.v1.Seat
-	0,  // 10: cordon.v1.Directory.parameters:type_name -> cordon.v1.Parameters
-	1,  // 11: cordon.v1.Directory.companies:type_name -> cordon.v1.Company
-	10, // 12: cordon.v1.Directory.collections:type_name -> cordon.v1.SignedDescriptor
-	16, // 13: cordon.v1.Directory.approvals:type_name -> cordon.v1.ChangeApproval
-	9,  // 14: cordon.v1.Directory.delegations:type_name -> cordon.v1.KeyDelegation
-	5,  // 15: cordon.v1.Directory.release_keys:type_name -> cordon.v1.ReleaseKeyCertificate
-	47, // 16: cordon.v1.Directory.restarts:type_name -> cordon.v1.Restart
-	20, // 17: cordon.v1.Directory.log_retentions:type_name -> cordon.v1.LogRetention
-	18, // 18: cordon.v1.Directory.later_members:type_name -> cordon.v1.LaterMember
-	19, // 19: cordon.v1.Directory.join_points:type_name -> cordon.v1.JoinPoint
-	24, // 20: cordon.v1.CollectionSecret.share:type_name -> cordon.v1.KeyShare
-	17, // 21: cordon.v1.NodeConfig.directory:type_name -> cordon.v1.Directory
-	22, // 22: cordon.v1.NodeConfig.tls:type_name -> cordon.v1.TlsIdentity
-	21, // 23: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
-	23, // 24: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
-	26, // 25: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
-	29, // 26: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
-	36, // 27: cordon.v1.NodeConfig.client_suspension:type_name -> cordon.v1.ClientSuspension
-	42, // 28: cordon.v1.NodeConfig.supplements:type_name -> cordon.v1.SupplementSet
-	23, // 29: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
-	25, // 30: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
-	48, // 31: cordon.v1.NodeUpdate.restore_plan:type_name -> cordon.v1.RestorePlan
-	23, // 32: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
-	30, // 33: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
-	21, // 34: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
-	31, // 35: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
-	17, // 36: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
-	22, // 37: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
-	21, // 38: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
-	33, // 39: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
-	11, // 40: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
-	38, // 41: cordon.v1.Supplement.moves:type_name -> cordon.v1.SupplementPart
-	38, // 42: cordon.v1.Supplement.collections:type_name -> cordon.v1.SupplementPart
-	40, // 43: cordon.v1.OrdererMoves.moves:type_name -> cordon.v1.OrdererMove
-	21, // 44: cordon.v1.OrdererMove.endpoint:type_name -> cordon.v1.Endpoint
-	17, // 45: cordon.v1.FollowedCollections.directory:type_name -> cordon.v1.Directory
-	11, // 46: cordon.v1.FollowedCollections.key_rotations:type_name -> cordon.v1.Change
-	32, // 47: cordon.v1.FollowedCollections.scopes:type_name -> cordon.v1.Credential
-	38, // 48: cordon.v1.SupplementSet.moves:type_name -> cordon.v1.SupplementPart
-	38, // 49: cordon.v1.SupplementSet.collections:type_name -> cordon.v1.SupplementPart
-	43, // 50: cordon.v1.SupplementSet.cohorts:type_name -> cordon.v1.SupplementCohort
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	5,  // 0: cordon.v1.Company.clusters:type_name -> cordon.v1.ClusterKeys
+	4,  // 1: cordon.v1.Company.retired_keys:type_name -> cordon.v1.RetiredKey
+	3,  // 2: cordon.v1.Company.certificate_generations:type_name -> cordon.v1.CertificateGeneration
+	2,  // 3: cordon.v1.Company.later_authorities:type_name -> cordon.v1.Authority
+	9,  // 4: cordon.v1.Descriptor.committee:type_name -> cordon.v1.Seat
+	48, // 5: cordon.v1.Descriptor.authority_epochs:type_name -> cordon.v1.AuthorityEpoch
+	9,  // 6: cordon.v1.Change.seat:type_name -> cordon.v1.Seat
+	18, // 7: cordon.v1.ChangeExtension.membership:type_name -> cordon.v1.MembershipChange
+	49, // 8: cordon.v1.ChangeExtension.version_retention:type_name -> cordon.v1.VersionRetention
+	17, // 9: cordon.v1.ChangeExtension.addition:type_name -> cordon.v1.Addition
+	50, // 10: cordon.v1.SplitExtension.evidence:type_name -> cordon.v1.SignedChange
+	16, // 11: cordon.v1.AuthorityExtension.authority:type_name -> cordon.v1.AuthorityChange
+	48, // 12: cordon.v1.AuthorityChange.epochs:type_name -> cordon.v1.AuthorityEpoch
+	9,  // 13: cordon.v1.Addition.seat:type_name -> cordon.v1.Seat
+	0,  // 14: cordon.v1.Directory.parameters:type_name -> cordon.v1.Parameters
+	1,  // 15: cordon.v1.Directory.companies:type_name -> cordon.v1.Company
+	11, // 16: cordon.v1.Directory.collections:type_name -> cordon.v1.SignedDescriptor
+	19, // 17: cordon.v1.Directory.approvals:type_name -> cordon.v1.ChangeApproval
+	10, // 18: cordon.v1.Directory.delegations:type_name -> cordon.v1.KeyDelegation
+	6,  // 19: cordon.v1.Directory.release_keys:type_name -> cordon.v1.ReleaseKeyCertificate
+	51, // 20: cordon.v1.Directory.restarts:type_name -> cordon.v1.Restart
+	23, // 21: cordon.v1.Directory.log_retentions:type_name -> cordon.v1.LogRetention
+	21, // 22: cordon.v1.Directory.later_members:type_name -> cordon.v1.LaterMember
+	22, // 23: cordon.v1.Directory.join_points:type_name -> cordon.v1.JoinPoint
+	27, // 24: cordon.v1.CollectionSecret.share:type_name -> cordon.v1.KeyShare
+	20, // 25: cordon.v1.NodeConfig.directory:type_name -> cordon.v1.Directory
+	25, // 26: cordon.v1.NodeConfig.tls:type_name -> cordon.v1.TlsIdentity
+	24, // 27: cordon.v1.NodeConfig.peers:type_name -> cordon.v1.Endpoint
+	26, // 28: cordon.v1.NodeConfig.collection_secrets:type_name -> cordon.v1.CollectionSecret
+	29, // 29: cordon.v1.NodeConfig.reshare:type_name -> cordon.v1.ReshareState
+	32, // 30: cordon.v1.NodeConfig.wiring:type_name -> cordon.v1.MachineWiring
+	39, // 31: cordon.v1.NodeConfig.client_suspension:type_name -> cordon.v1.ClientSuspension
+	45, // 32: cordon.v1.NodeConfig.supplements:type_name -> cordon.v1.SupplementSet
+	26, // 33: cordon.v1.ReshareState.next_collection_secrets:type_name -> cordon.v1.CollectionSecret
+	28, // 34: cordon.v1.NodeUpdate.config:type_name -> cordon.v1.NodeConfig
+	52, // 35: cordon.v1.NodeUpdate.restore_plan:type_name -> cordon.v1.RestorePlan
+	26, // 36: cordon.v1.IssuedKeys.secrets:type_name -> cordon.v1.CollectionSecret
+	33, // 37: cordon.v1.MachineWiring.interfaces:type_name -> cordon.v1.PlannedInterface
+	24, // 38: cordon.v1.MachineWiring.allowed_peers:type_name -> cordon.v1.Endpoint
+	34, // 39: cordon.v1.MachineWiring.forbidden_endpoints:type_name -> cordon.v1.ForbiddenEndpoint
+	20, // 40: cordon.v1.ClientProfile.directory:type_name -> cordon.v1.Directory
+	25, // 41: cordon.v1.ClientProfile.tls:type_name -> cordon.v1.TlsIdentity
+	24, // 42: cordon.v1.ClientProfile.orderers:type_name -> cordon.v1.Endpoint
+	36, // 43: cordon.v1.ClientProfile.credentials:type_name -> cordon.v1.SignedCredential
+	12, // 44: cordon.v1.ClientProfile.key_rotations:type_name -> cordon.v1.Change
+	41, // 45: cordon.v1.Supplement.moves:type_name -> cordon.v1.SupplementPart
+	41, // 46: cordon.v1.Supplement.collections:type_name -> cordon.v1.SupplementPart
+	43, // 47: cordon.v1.OrdererMoves.moves:type_name -> cordon.v1.OrdererMove
+	24, // 48: cordon.v1.OrdererMove.endpoint:type_name -> cordon.v1.Endpoint
+	20, // 49: cordon.v1.FollowedCollections.directory:type_name -> cordon.v1.Directory
+	12, // 50: cordon.v1.FollowedCollections.key_rotations:type_name -> cordon.v1.Change
+	35, // 51: cordon.v1.FollowedCollections.scopes:type_name -> cordon.v1.Credential
+	41, // 52: cordon.v1.SupplementSet.moves:type_name -> cordon.v1.SupplementPart
+	41, // 53: cordon.v1.SupplementSet.collections:type_name -> cordon.v1.SupplementPart
+	46, // 54: cordon.v1.SupplementSet.cohorts:type_name -> cordon.v1.SupplementCohort
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_config_proto_init() }
@@ -3926,7 +4185,7 @@ func file_cordon_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_config_proto_rawDesc), len(file_cordon_v1_config_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -507,8 +507,10 @@ type Header struct {
 	LogTimeDebtNs int64 `protobuf:"varint,40,opt,name=log_time_debt_ns,json=logTimeDebtNs,proto3" json:"log_time_debt_ns,omitempty"`
 	// Since format 4: the number of blocks through this one that have started or ended a hold. While it is odd, the earliest position does not move.
 	VersionHoldCount uint64 `protobuf:"varint,41,opt,name=version_hold_count,json=versionHoldCount,proto3" json:"version_hold_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Since format 5: the members whose authority key the log has replaced, ascending.
+	AuthorityEpochs []*AuthorityEpoch `protobuf:"bytes,60,rep,name=authority_epochs,json=authorityEpochs,proto3" json:"authority_epochs,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -749,6 +751,13 @@ func (x *Header) GetVersionHoldCount() uint64 {
 		return x.VersionHoldCount
 	}
 	return 0
+}
+
+func (x *Header) GetAuthorityEpochs() []*AuthorityEpoch {
+	if x != nil {
+		return x.AuthorityEpochs
+	}
+	return nil
 }
 
 // Membership is the result of the MembershipChanges and Additions through a block.
@@ -1989,6 +1998,69 @@ func (x *VersionRetention) GetEndsHold() bool {
 	return false
 }
 
+// AuthorityEpoch names the authority keys of one member that a log trusts.
+type AuthorityEpoch struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Company uint32                 `protobuf:"varint,1,opt,name=company,proto3" json:"company,omitempty"`
+	// The key of this epoch signs changes, revocations and release key certificates.
+	Epoch uint32 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The credentials of the keys from this epoch through that one are valid.
+	FirstTrustedEpoch uint32 `protobuf:"varint,3,opt,name=first_trusted_epoch,json=firstTrustedEpoch,proto3" json:"first_trusted_epoch,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *AuthorityEpoch) Reset() {
+	*x = AuthorityEpoch{}
+	mi := &file_cordon_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuthorityEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuthorityEpoch) ProtoMessage() {}
+
+func (x *AuthorityEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuthorityEpoch.ProtoReflect.Descriptor instead.
+func (*AuthorityEpoch) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *AuthorityEpoch) GetCompany() uint32 {
+	if x != nil {
+		return x.Company
+	}
+	return 0
+}
+
+func (x *AuthorityEpoch) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *AuthorityEpoch) GetFirstTrustedEpoch() uint32 {
+	if x != nil {
+		return x.FirstTrustedEpoch
+	}
+	return 0
+}
+
 var File_cordon_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_ledger_proto_rawDesc = "" +
@@ -2040,7 +2112,7 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\x0erecovery_nonce\x18\x04 \x01(\fR\rrecoveryNonce\x12\x1f\n" +
 	"\vbase_height\x18\x05 \x01(\x04R\n" +
 	"baseHeight\x12-\n" +
-	"\x12recovery_signature\x18\x06 \x01(\fR\x11recoverySignatureJ\x04\b\x0f\x10\x10\"\x96\n" +
+	"\x12recovery_signature\x18\x06 \x01(\fR\x11recoverySignatureJ\x04\b\x0f\x10\x10\"\xdc\n" +
 	"\n" +
 	"\x06Header\x12\x1e\n" +
 	"\n" +
@@ -2078,7 +2150,8 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\brestarts\x18' \x03(\v2\x12.cordon.v1.RestartR\brestarts\x12H\n" +
 	"\x11version_retention\x18\" \x01(\v2\x1b.cordon.v1.VersionRetentionR\x10versionRetention\x12'\n" +
 	"\x10log_time_debt_ns\x18( \x01(\x03R\rlogTimeDebtNs\x12,\n" +
-	"\x12version_hold_count\x18) \x01(\x04R\x10versionHoldCount\"\xa0\x02\n" +
+	"\x12version_hold_count\x18) \x01(\x04R\x10versionHoldCount\x12D\n" +
+	"\x10authority_epochs\x18< \x03(\v2\x19.cordon.v1.AuthorityEpochR\x0fauthorityEpochs\"\xa0\x02\n" +
 	"\n" +
 	"Membership\x12'\n" +
 	"\x0fremoved_members\x18\x01 \x03(\rR\x0eremovedMembers\x12\x16\n" +
@@ -2186,7 +2259,11 @@ const file_cordon_v1_ledger_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\x04R\aseconds\x12+\n" +
 	"\x11purging_companies\x18\x03 \x03(\rR\x10purgingCompanies\x12\x1b\n" +
-	"\tends_hold\x18\x04 \x01(\bR\bendsHoldB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\tends_hold\x18\x04 \x01(\bR\bendsHold\"p\n" +
+	"\x0eAuthorityEpoch\x12\x18\n" +
+	"\acompany\x18\x01 \x01(\rR\acompany\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12.\n" +
+	"\x13first_trusted_epoch\x18\x03 \x01(\rR\x11firstTrustedEpochB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_ledger_proto_rawDescOnce sync.Once
@@ -2200,7 +2277,7 @@ func file_cordon_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_ledger_proto_rawDescData
 }
 
-var file_cordon_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_cordon_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_cordon_v1_ledger_proto_goTypes = []any{
 	(*Envelope)(nil),          // 0: cordon.v1.Envelope
 	(*EnvelopeExtension)(nil), // 1: cordon.v1.EnvelopeExtension
@@ -2225,6 +2302,7 @@ var file_cordon_v1_ledger_proto_goTypes = []any{
 	(*SubmissionReplies)(nil), // 20: cordon.v1.SubmissionReplies
 	(*StableCheckpoint)(nil),  // 21: cordon.v1.StableCheckpoint
 	(*VersionRetention)(nil),  // 22: cordon.v1.VersionRetention
+	(*AuthorityEpoch)(nil),    // 23: cordon.v1.AuthorityEpoch
 }
 var file_cordon_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cordon.v1.Envelope.minimums:type_name -> cordon.v1.MinimumPosition
@@ -2235,16 +2313,17 @@ var file_cordon_v1_ledger_proto_depIdxs = []int32{
 	9,  // 5: cordon.v1.Header.vector_delta:type_name -> cordon.v1.VectorDelta
 	10, // 6: cordon.v1.Header.restarts:type_name -> cordon.v1.Restart
 	22, // 7: cordon.v1.Header.version_retention:type_name -> cordon.v1.VersionRetention
-	8,  // 8: cordon.v1.Membership.added_members:type_name -> cordon.v1.AddedMember
-	7,  // 9: cordon.v1.Membership.dependency_splits:type_name -> cordon.v1.DependencySplit
-	14, // 10: cordon.v1.Delivery.attestations:type_name -> cordon.v1.Signature
-	20, // 11: cordon.v1.Bundle.submissions:type_name -> cordon.v1.SubmissionReplies
-	14, // 12: cordon.v1.StableCheckpoint.attestations:type_name -> cordon.v1.Signature
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	23, // 8: cordon.v1.Header.authority_epochs:type_name -> cordon.v1.AuthorityEpoch
+	8,  // 9: cordon.v1.Membership.added_members:type_name -> cordon.v1.AddedMember
+	7,  // 10: cordon.v1.Membership.dependency_splits:type_name -> cordon.v1.DependencySplit
+	14, // 11: cordon.v1.Delivery.attestations:type_name -> cordon.v1.Signature
+	20, // 12: cordon.v1.Bundle.submissions:type_name -> cordon.v1.SubmissionReplies
+	14, // 13: cordon.v1.StableCheckpoint.attestations:type_name -> cordon.v1.Signature
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_ledger_proto_init() }
@@ -2258,7 +2337,7 @@ func file_cordon_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_ledger_proto_rawDesc), len(file_cordon_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1877,10 +1877,12 @@ func (x *WitnessState) GetIncarnations() []*Incarnation {
 
 // ChangeApprovals offers the approvals of the sender's company that the log lacks. It replaces the sender's earlier offer.
 type ChangeApprovals struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Approvals     []*ChangeApproval      `protobuf:"bytes,1,rep,name=approvals,proto3" json:"approvals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Approvals []*ChangeApproval      `protobuf:"bytes,1,rep,name=approvals,proto3" json:"approvals,omitempty"`
+	// That of the key that has signed them. A voter ignores the offer unless it is the last one that it knows.
+	AuthorityEpoch uint32 `protobuf:"varint,2,opt,name=authority_epoch,json=authorityEpoch,proto3" json:"authority_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChangeApprovals) Reset() {
@@ -1918,6 +1920,13 @@ func (x *ChangeApprovals) GetApprovals() []*ChangeApproval {
 		return x.Approvals
 	}
 	return nil
+}
+
+func (x *ChangeApprovals) GetAuthorityEpoch() uint32 {
+	if x != nil {
+		return x.AuthorityEpoch
+	}
+	return 0
 }
 
 // BudgetRequest asks a committee to delay each vote by 2 times 2^step times the block's work, because the sender's executors lag.
@@ -2720,9 +2729,10 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\x01 \x01(\bR\n" +
 	"recovering\x12:\n" +
-	"\fincarnations\x18\x02 \x03(\v2\x16.cordon.v1.IncarnationR\fincarnations\"J\n" +
+	"\fincarnations\x18\x02 \x03(\v2\x16.cordon.v1.IncarnationR\fincarnations\"s\n" +
 	"\x0fChangeApprovals\x127\n" +
-	"\tapprovals\x18\x01 \x03(\v2\x19.cordon.v1.ChangeApprovalR\tapprovals\"#\n" +
+	"\tapprovals\x18\x01 \x03(\v2\x19.cordon.v1.ChangeApprovalR\tapprovals\x12'\n" +
+	"\x0fauthority_epoch\x18\x02 \x01(\rR\x0eauthorityEpoch\"#\n" +
 	"\rBudgetRequest\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\rR\x04step\"{\n" +
 	"\x0fRetentionStatus\x12'\n" +

@@ -27,6 +27,8 @@ type offer struct {
 	Seat         *wire.Seat    `json:"seat"`
 	// Format is the highest one in which the member lets the collection start. v0.2.0 omits it, and uses format 2.
 	Format ledger.Format `json:"format,omitempty"`
+	// AuthorityEpoch is that of the member's authority key.
+	AuthorityEpoch uint32 `json:"authority_epoch,omitempty"`
 	// Secret is set by the first member.
 	Secret []byte `json:"secret,omitempty"`
 }
@@ -133,7 +135,7 @@ func (d *Directory) buildOffer(collection provision.Collection, seat int, format
 	if !slices.Equal(c.Offer.Members, members) {
 		c = &collectionState{Offer: offer{Members: members, Seat: ledger.BuildSeat(d.company.Manifest, seat)}}
 		// A repetition keeps the format too, since a partner may have signed the first offer.
-		c.Offer.Format = format
+		c.Offer.Format, c.Offer.AuthorityEpoch = format, d.getAuthorityEpoch()
 		// No orderer can be replaced during the founding.
 		if d.isFounded() {
 			if c.DelegationSeed, c.Offer.Seat.DelegationKey, err = crypto.GenerateSigningKey(d.env.Random); err != nil {
@@ -206,8 +208,13 @@ func (d *Directory) signCollection(name string, offersByPeer map[string]map[stri
 				member, formatDigest(other.GenesisRoots), formatDigest(c.Offer.GenesisRoots))
 		case d.company.Parameters.CheckSeat(other.Seat) != nil || ledger.CompanyID(other.Seat.Company) != d.state.Spec.GetCompanyID(member):
 			return fmt.Errorf("%q chose shard %d as its seat, expected one of its own from 0 to %d, with its orderers' keys", member, other.Seat.GetShard(), d.state.Spec.ShardCount-1)
+		case other.AuthorityEpoch > ledger.GetAuthorityEpoch(d.getManifest(member).Company):
+			return fmt.Errorf("%q names authority epoch %d, which its manifest lacks", member, other.AuthorityEpoch)
 		case index == 0:
 			secret = other.Secret
+		}
+		if epoch := other.AuthorityEpoch; epoch > 0 {
+			terms.AuthorityEpochs = append(terms.AuthorityEpochs, &wire.AuthorityEpoch{Company: other.Seat.Company, Epoch: epoch, FirstTrustedEpoch: epoch})
 		}
 		terms.Committee, terms.Format = append(terms.Committee, other.Seat), min(terms.Format, max(other.Format, ledger.Format2))
 	}
@@ -217,6 +224,11 @@ func (d *Directory) signCollection(name string, offersByPeer map[string]map[stri
 			return err
 		}
 		terms.Format = ledger.DecodeDescriptorFormat(signed)
+	}
+	hasRotated := func(member string) bool { return ledger.GetAuthorityEpoch(d.getManifest(member).Company) > 0 }
+	if index := slices.IndexFunc(c.Offer.Members, hasRotated); index >= 0 && terms.Format < ledger.Format5 {
+		return fmt.Errorf("%q has replaced its authority key, so every member must first approve format %d; then rename the collection, and propose again",
+			c.Offer.Members[index], ledger.Format5)
 	}
 	if err := d.checkCommittee(terms.Committee); err != nil {
 		return err

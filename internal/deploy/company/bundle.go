@@ -151,7 +151,7 @@ func (d *Directory) rebuildConfig(member *provision.Member, plan *wiring.Plan, p
 	}
 	nodeConfig.Revision, nodeConfig.Reshare, nodeConfig.UpdateSecret = earlier.Revision, earlier.Reshare, earlier.UpdateSecret
 	nodeConfig.RevokedCertificates, nodeConfig.RecoveryTimeNs = earlier.RevokedCertificates, earlier.RecoveryTimeNs
-	nodeConfig.ClientSuspension = earlier.ClientSuspension
+	nodeConfig.ClientSuspension, nodeConfig.Supplements = earlier.ClientSuspension, earlier.Supplements
 	return []*wire.NodeConfig{nodeConfig}, reshare.SwitchShare(nodeConfig)
 }
 

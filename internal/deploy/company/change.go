@@ -33,5 +33,8 @@ func (d *Directory) approveImpliedChanges() (*provision.Member, error) {
 	if err := d.ApproveChanges(append(member.ListDependencyChanges(), member.ListFormatChanges(member.GetApprovedFormat())...)...); err != nil {
 		return nil, err
 	}
+	if err := d.approveAuthorityChanges(); err != nil {
+		return nil, err
+	}
 	return d.join()
 }

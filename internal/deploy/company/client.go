@@ -70,6 +70,8 @@ func (d *Directory) joinAsIssuer() (*provision.Member, error) {
 	switch {
 	case err != nil:
 		return nil, err
+	case !d.hasAuthorityKey():
+		return nil, errNoAuthorityKey
 	case len(d.state.Manifest.Orderers) == 0:
 		return nil, errors.New("the orderers' addresses are unknown; run \"cordon company manifest\" first")
 	case len(member.Directory.Collections) == 0:

@@ -57,6 +57,10 @@ type state struct {
 	TLSAuthority  *wire.TlsIdentity          `json:"tls_authority"`
 	AuthoritySeed []byte                     `json:"authority_seed"`
 	Clusters      []provision.ClusterSecrets `json:"clusters"`
+	// AuthorityPin is wire.NodeConfig.AuthorityPin. PinRevision is that of the first update with it, or zero if the bundles have it.
+	AuthorityPin []byte            `json:"authority_pin,omitempty"`
+	PinRevision  uint64            `json:"pin_revision,omitempty"`
+	Rotation     authorityRotation `json:"authority_rotation,omitzero"`
 	// RecoveryPublicKey is that of the recovery key that opens the directory, if any.
 	RecoveryPublicKey []byte `json:"recovery_public_key,omitempty"`
 	// Accept replaces MessageSecret, after which nobody can decrypt the earlier messages to this company.
@@ -223,16 +227,16 @@ func (d *Directory) generateMessageKey() (err error) {
 
 // signAsAuthority returns the company's signature on message, which must be framed.
 func (d *Directory) signAsAuthority(message []byte) ([]byte, error) {
-	signer, err := d.env.Suite.NewSigner(d.state.AuthoritySeed)
+	signer, err := d.newAuthoritySigner()
 	if err != nil {
-		return nil, fmt.Errorf("authority key: %w", err)
+		return nil, err
 	}
 	return signer.Sign(message), nil
 }
 
 // isSignedBy reports whether the authority of company signed message.
 func (d *Directory) isSignedBy(company *wire.Company, message, signature []byte) bool {
-	verifier, err := d.env.Suite.NewVerifier(company.GetAuthorityKey())
+	verifier, err := d.env.Suite.NewVerifier(ledger.GetAuthorityKey(company))
 	return err == nil && verifier.Verify(message, signature)
 }
 
@@ -280,11 +284,15 @@ func (d *Directory) Close() {
 }
 
 func (d *Directory) loadState(secrets vault.Secrets) error {
-	path := filepath.Join(d.path, stateName)
 	if err := d.readState(secrets); err != nil {
 		return err
 	}
-	s := &d.state
+	return d.loadCompany()
+}
+
+// loadCompany sets d.company from d.state.
+func (d *Directory) loadCompany() error {
+	s, path := &d.state, filepath.Join(d.path, stateName)
 	parameters := s.Spec.GetParameters(s.Manifest.Parameters.GetConsortiumId())
 	tlsAuthority, err := transport.ImportAuthority(s.TLSAuthority)
 	if err = errors.Join(err, s.Spec.Validate()); err != nil {
@@ -298,7 +306,7 @@ func (d *Directory) loadState(secrets vault.Secrets) error {
 	tlsAuthority.Lifetime, tlsAuthority.Revision, tlsAuthority.RevisionTag = s.CertificateLifetime, s.Revision, s.RevisionTags[s.Revision]
 	d.company = &provision.Company{
 		Parameters: parameters, Manifest: s.Manifest.Company, TLSAuthority: tlsAuthority, AuthoritySeed: s.AuthoritySeed, Clusters: s.Clusters,
-		RefusedKeyCount: s.RefusedKeyCount, ReleaseKeys: s.ReleaseKeys,
+		RefusedKeyCount: s.RefusedKeyCount, ReleaseKeys: s.ReleaseKeys, AuthorityPin: s.AuthorityPin,
 	}
 	return nil
 }

@@ -63,7 +63,7 @@ func (d *Directory) storeBundleKey(nodeConfig *wire.NodeConfig) error {
 func (d *Directory) adoptEnvelopeKey(state nodestate.State) error {
 	generation, revision := transport.GetCertificateOrder(state.Certificate)
 	known := d.findEnvelopeKey(state.Node, generation)
-	if len(state.EnvelopeKey) == 0 || revision < known.Revision {
+	if len(state.EnvelopeKey) == 0 || revision < known.Revision || len(known.PublicKey) > 0 && d.hasEarlierIssuer(state.Certificate) {
 		return nil
 	}
 	// An invalid key would make every later update fail.
@@ -81,11 +81,12 @@ func (d *Directory) adoptEnvelopeKey(state nodestate.State) error {
 // saveUpdate completes content, and writes it to the directory path. If the node's envelope key is unknown, it removes
 // path instead. The update then counts as lost, and a later one replaces it.
 func (d *Directory) saveUpdate(path string, content *envelope.Content) error {
-	authority, err := d.env.Suite.NewSigner(d.state.AuthoritySeed)
+	authority, err := d.newAuthoritySigner()
 	if err != nil {
 		return err
 	}
 	content.RetentionRevisions, content.RevisionTags = d.listRetentionRevisions(), d.state.RevisionTags
+	content.IsAfterTheft = d.state.Rotation.IsAfterTheft
 	node := ledger.NodeID(content.Update.Config.Node)
 	publicKey := d.findEnvelopeKey(node, d.getCertificateGeneration(node)).PublicKey
 	switch {

@@ -105,13 +105,14 @@ func (d *Directory) buildSupplements(member *provision.Member) (*wire.Supplement
 	if member.GetApprovedFormat() < ledger.Format5 {
 		return nil, nil
 	}
-	authority, signerErr := d.env.Suite.NewSigner(d.company.AuthoritySeed)
+	authority, signerErr := d.newAuthoritySigner()
 	clients, clientsErr := d.ListClients()
 	hasAllRevocations, err := d.hasAllRevocations()
 	if err := errors.Join(signerErr, clientsErr, err); err != nil {
 		return nil, err
 	}
-	set := &wire.SupplementSet{Moves: supplement.SignMoves(authority, &wire.OrdererMoves{Revision: d.state.Revision, Moves: d.state.OrdererMoves})}
+	moves := &wire.OrdererMoves{Revision: d.state.Revision, Moves: d.state.OrdererMoves, FirstTrustedEpoch: d.company.Manifest.FirstTrustedEpoch}
+	set := &wire.SupplementSet{Moves: supplement.SignMoves(authority, moves)}
 	followers := slices.DeleteFunc(clients, func(client IssuedClient) bool { return !client.IsFollower(d.env.Now) })
 	if !hasAllRevocations {
 		if len(followers) > 0 {

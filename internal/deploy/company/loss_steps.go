@@ -24,7 +24,7 @@ func (d *Directory) recordLaterRevisions(files []string) error {
 	maps.Copy(later, d.state.LaterRevisions)
 	for _, path := range files {
 		state, err := nodestate.Load(path, member.Directory)
-		if err != nil && !errors.Is(err, transport.ErrLaterGeneration) || state.Node.Cluster().Company != member.GetID() {
+		if err != nil && !errors.Is(err, transport.ErrLaterGeneration) || state.Node.Cluster().Company != member.GetID() || d.mayBeFromThief(state.Certificate) {
 			continue
 		}
 		if d.lacksUpdate(state.Node, state.Revision, state.Certificate) {
@@ -64,6 +64,13 @@ func (d *Directory) computeNextRevision() uint64 {
 
 // checkCurrent fails once more nodes of one tier of a cluster have signed a later revision than can be faulty.
 func (d *Directory) checkCurrent() error {
+	if !d.hasAuthorityKey() {
+		return errNoAuthorityKey
+	}
+	return d.checkLaterRevisions()
+}
+
+func (d *Directory) checkLaterRevisions() error {
 	parameters := d.company.Parameters
 	faultBounds := [...]int{ledger.RoleOrderer: parameters.OrdererFaults, ledger.RoleFilter: parameters.FilterFaults, ledger.RoleExecutor: parameters.ExecutorFaults}
 	for id := range d.state.LaterRevisions {

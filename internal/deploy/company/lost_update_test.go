@@ -32,7 +32,7 @@ func (c ceremony) writeUpdatesWith(output string, options UpdateOptions) {
 }
 
 func (c ceremony) applyAfterLoss(output, node string) error {
-	_, err := update.ApplyAfterLoss(c.Context(), c.getConfigPath(node), filepath.Join(c.root, output, node))
+	_, err := update.ApplyWith(c.Context(), c.getConfigPath(node), filepath.Join(c.root, output, node), update.Options{IsAfterLoss: true})
 	return err
 }
 

@@ -2,8 +2,6 @@ package company
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -51,11 +49,8 @@ func (m Manifest) frame() []byte {
 	return ledger.FrameMessage("manifest", content)
 }
 
-// computeFingerprint covers the authority key, which signs the rest, so it never changes.
-func (m Manifest) computeFingerprint() string {
-	digest := sha256.Sum256(m.Company.GetAuthorityKey())
-	return hex.EncodeToString(digest[:])
-}
+// computeFingerprint changes only with a rotation of the authority key.
+func (m Manifest) computeFingerprint() string { return ledger.ComputeAuthorityFingerprint(m.Company) }
 
 // GetManifestPath returns the path of the manifest of company in an exchange directory.
 func GetManifestPath(directory, company string) string {
@@ -121,7 +116,7 @@ func (d *Directory) setExchangeDirectory(path string) (err error) {
 	return err
 }
 
-// refreshPeerAddresses takes the manifests with new addresses from the last exchange directory. The operator has not
+// refreshPeerAddresses takes the manifests with new addresses or a retired authority from the last exchange directory. The operator has not
 // asked for them, so one that is invalid, or that the nodes would refuse, causes only a warning.
 func (d *Directory) refreshPeerAddresses() {
 	if d.state.ExchangeDirectory == "" {
@@ -134,7 +129,7 @@ func (d *Directory) refreshPeerAddresses() {
 		case !isNewer:
 		case recovered != nil && manifest.IssuedAtNs < d.state.RecoveryTimeNs && !areAddressesEqual(manifest.Orderers, recovered):
 			err = errors.New("it predates the recovery, and the orderers use other addresses; if it is current, pass --exchange")
-		case recovered != nil || !areAddressesEqual(manifest.Orderers, known.Orderers):
+		case recovered != nil || !areAddressesEqual(manifest.Orderers, known.Orderers), manifest.Company.FirstTrustedEpoch > known.Company.FirstTrustedEpoch:
 			if err = update.CheckCompaniesKept([]*wire.Company{known.Company}, []*wire.Company{manifest.Company}); err == nil {
 				d.storePeer(manifest)
 			}
@@ -158,6 +153,12 @@ func (d *Directory) readPeerManifest(exchangeDirectory, name string) (manifest M
 	}
 	if err == nil && manifest.computeFingerprint() != d.state.Peers[name].computeFingerprint() {
 		err = errors.New("it has another fingerprint than the manifest that was added")
+		// Anyone can write such a file, so it must not stop the command.
+		if ledger.ExtendsAuthorities(manifest.Company, d.state.Peers[name].Company) {
+			d.warnings = append(d.warnings, fmt.Sprintf(`ignored %s, which has a new authority key; ask %q for its fingerprint, and pass that to `+
+				`"cordon company add-peer --replace-keys"`, path, name))
+			return manifest, false, nil
+		}
 	}
 	if err == nil {
 		err = d.checkPeer(manifest)
@@ -172,19 +173,50 @@ func (d *Directory) readPeerManifest(exchangeDirectory, name string) (manifest M
 // over an authentic channel, and returns that company's name. After Propose, a
 // peer's new manifest must have the same fingerprint.
 func (d *Directory) AddPeer(path, fingerprint string) (name string, err error) {
-	var manifest Manifest
-	if err := readJSON(path, &manifest, &manifest.FormatVersion); err != nil {
+	manifest, err := readConfirmedManifest(path, fingerprint)
+	if err != nil {
 		return "", err
-	}
-	// The error omits the actual fingerprint, which would invite copying it from there.
-	if !strings.EqualFold(strings.TrimSpace(fingerprint), manifest.computeFingerprint()) {
-		return "", fmt.Errorf("%s does not have the fingerprint %.80q; ask its company for both again", path, fingerprint)
 	}
 	if err := d.checkPeer(manifest); err != nil {
 		return "", fmt.Errorf("%s: %w", path, err)
 	}
 	d.storePeer(manifest)
 	return manifest.Company.Name, d.saveState()
+}
+
+// ReplacePeerKeys is AddPeer for a peer that has replaced its authority key. A thief of the earlier key may have
+// written the stored manifest, so only the authority keys of that one bind the new one.
+func (d *Directory) ReplacePeerKeys(path, fingerprint string) (name string, err error) {
+	manifest, err := readConfirmedManifest(path, fingerprint)
+	if err != nil {
+		return "", err
+	}
+	name = manifest.Company.GetName()
+	known, isKnown := d.state.Peers[name]
+	switch {
+	case !isKnown || !ledger.ExtendsAuthorities(manifest.Company, known.Company):
+		return "", fmt.Errorf("%s lacks an authority key that this directory has accepted from %.80q, or that company is no peer", path, name)
+	case manifest.computeFingerprint() == known.computeFingerprint():
+		return d.AddPeer(path, fingerprint)
+	}
+	known.Company, known.IssuedAtNs = manifest.Company, 0
+	d.state.Peers[name] = known
+	if err := d.checkPeer(manifest); err != nil {
+		return "", fmt.Errorf("%s: %w", path, err)
+	}
+	d.storePeer(manifest)
+	return name, d.saveState()
+}
+
+func readConfirmedManifest(path, fingerprint string) (manifest Manifest, _ error) {
+	if err := readJSON(path, &manifest, &manifest.FormatVersion); err != nil {
+		return manifest, err
+	}
+	// The error omits the actual fingerprint, which would invite copying it from there.
+	if !strings.EqualFold(strings.TrimSpace(fingerprint), manifest.computeFingerprint()) {
+		return manifest, fmt.Errorf("%s does not have the fingerprint %.80q; ask its company for both again", path, fingerprint)
+	}
+	return manifest, nil
 }
 
 // storePeer keeps the addresses that manifest replaces, until BuildPlan finds the new ones usable.
@@ -265,6 +297,8 @@ func (d *Directory) checkPeer(manifest Manifest) error {
 		if manifest.IssuedAtNs < known.IssuedAtNs {
 			return fmt.Errorf("a newer manifest of %q was already added", name)
 		}
+	} else if isKnown && ledger.ExtendsAuthorities(manifest.Company, known.Company) {
+		return fmt.Errorf("%q has replaced its authority key; if that company itself has told you this fingerprint, pass --replace-keys", name)
 	} else if isKnown && len(d.state.Collections) > 0 {
 		return fmt.Errorf("the keys of %q differ from those with which collections were proposed", name)
 	}

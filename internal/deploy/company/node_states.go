@@ -9,6 +9,7 @@ import (
 
 	"pinegate.example/cordon/internal/deploy/nodestate"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/transport"
 )
 
 // maxListedNodes keeps a message about many nodes short.
@@ -48,6 +49,8 @@ func (d *Directory) storeStates(files []string) (nodeCount int, _ error) {
 		state, err := nodestate.Load(path, member.Directory)
 		stored, found := d.findNodeState(state.Node)
 		switch {
+		case errors.Is(err, transport.ErrForeignCertificate):
+			return 0, fmt.Errorf(`%w; if this directory is a backup from before a rotation of the authority key, run "cordon company recover" first`, err)
 		case err != nil:
 			return 0, err
 		case state.Node.Cluster().Company != member.GetID():
@@ -55,7 +58,7 @@ func (d *Directory) storeStates(files []string) (nodeCount int, _ error) {
 		case state.Revision > d.state.Revision+d.state.RevisionGap:
 			return 0, fmt.Errorf("%s has a revision above this directory's, which is %d; if the directory is an old copy, "+
 				"restore the latest one or run \"cordon company recover\"", path, d.state.Revision)
-		case d.lacksUpdate(state.Node, state.Revision, state.Certificate):
+		case d.lacksUpdate(state.Node, state.Revision, state.Certificate) && !d.mayBeFromThief(state.Certificate):
 			return 0, fmt.Errorf("%s has revision %d from another copy of this directory; follow \"cordon company status\"", path, state.Revision)
 		case found && state.Revision < stored.Revision:
 			d.warnings = append(d.warnings, fmt.Sprintf("ignored %s, since its node has confirmed the later revision %d", path, stored.Revision))

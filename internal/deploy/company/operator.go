@@ -28,6 +28,9 @@ func (d *Directory) IssueOperator(options OperatorOptions) (nodeCount int, err e
 	if err != nil {
 		return 0, err
 	}
+	if !d.hasAuthorityKey() {
+		return 0, errNoAuthorityKey
+	}
 	plan, err := d.BuildPlan(options.Inventory)
 	if err != nil {
 		return 0, err
@@ -54,11 +57,12 @@ func (d *Directory) IssueOperator(options OperatorOptions) (nodeCount int, err e
 	if err != nil {
 		return 0, err
 	}
-	anchor, err := d.company.TLSAuthority.BuildTrustAnchor(d.env.Random)
+	anchors := slices.Clone(member.Directory.FindCompany(member.GetID()).TLSAuthorities)
+	anchors[len(anchors)-1], err = d.company.TLSAuthority.BuildTrustAnchor(d.env.Random)
 	if err != nil {
 		return 0, err
 	}
-	err = monitor.WriteProfile(options.OutputDirectory, anchor, identity, targets)
+	err = monitor.WriteProfile(options.OutputDirectory, anchors, identity, targets)
 	if err == nil && targets[0].Node.Role() == ledger.RoleOrderer {
 		err = monitor.WriteDirectory(options.OutputDirectory, member.EncodeOrdererDirectory())
 	}

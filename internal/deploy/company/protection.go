@@ -105,6 +105,9 @@ func (d *Directory) setProtection(protection Protection) (err error) {
 			return err
 		}
 		d.state.RecoveryPublicKey = recoveryKey.PublicKey
+		if err := d.pinRecoveryKey(protection.RecoveryKeyPath); err != nil {
+			return err
+		}
 	}
 	d.vaultKey, err = vault.NewKey(protection.Secrets, d.path, d.state.RecoveryPublicKey)
 	return err

@@ -47,6 +47,9 @@ func (d *Directory) RecoverState(configPaths []string, lostConfigs ...*wire.Node
 	if index < 0 {
 		return 0, fmt.Errorf("%s is not a configuration from this company directory", files[0].path)
 	}
+	if !ledger.ExtendsAuthorities(source.Directory.Companies[index], d.company.Manifest) {
+		return 0, errors.New("the nodes lack this directory's authority key; update them, or restore a backup from before its rotation")
+	}
 	if source.Revision == d.state.Revision && d.state.RevisionGap > 0 {
 		return 0, fmt.Errorf("this directory is already recovered to revision %d, so update the nodes; "+
 			"to repeat the recovery, restore it again", source.Revision)
@@ -80,7 +83,12 @@ func (d *Directory) RecoverState(configPaths []string, lostConfigs ...*wire.Node
 	if _, err := d.join(); err != nil {
 		return 0, err
 	}
-	if err := errors.Join(d.generateMessageKey(), d.signManifest()); err != nil {
+	if err := d.generateMessageKey(); err != nil {
+		return 0, err
+	}
+	if err := d.signManifest(); errors.Is(err, errNoAuthorityKey) {
+		d.warnings = append(d.warnings, err.Error())
+	} else if err != nil {
 		return 0, err
 	}
 	d.state.BackupMessageSecret = backupMessageSecret

@@ -100,6 +100,9 @@ func (d *Directory) adoptApprovals(directory *wire.Directory, approvals []*wire.
 		if err != nil {
 			return err
 		}
+		if change.IsAuthorityChange() || !d.hasCurrentSignature(directory, change, approval.Signature) {
+			continue
+		}
 		if index, held := findExclusiveChange(directory.Approvals, change); held == nil {
 			directory.Approvals = append(directory.Approvals, approval)
 		} else if change.Seat.GetRevision() > held.Seat.GetRevision() {
@@ -109,12 +112,26 @@ func (d *Directory) adoptApprovals(directory *wire.Directory, approvals []*wire.
 	return nil
 }
 
+// hasCurrentSignature is false if the company in directory has replaced its authority key, and the last one has not signed change.
+func (d *Directory) hasCurrentSignature(directory *wire.Directory, change *ledger.Change, signature []byte) bool {
+	manifest := ledger.FindEncodedCompany(directory, d.company.GetID())
+	return ledger.GetAuthorityEpoch(manifest) == 0 || slices.ContainsFunc(directory.Collections, func(signed *wire.SignedDescriptor) bool {
+		var descriptor wire.Descriptor
+		parameters := d.company.Parameters
+		if descriptor.UnmarshalVT(signed.GetEncodedDescriptor()) != nil || uint64(parameters.ComputeCollectionID(descriptor.Name)) != change.Collection {
+			return false
+		}
+		collection := ledger.Collection{GenesisHash: ledger.ComputeHash("genesis", parameters.FrameDescriptor(signed.EncodedDescriptor))}
+		return d.isSignedBy(manifest, collection.FrameChange(change.Encoded), signature)
+	})
+}
+
 // findExclusiveChange returns the change in approvals that concerns the same dependency, key epoch, seat, format or membership as change, or nil.
 // A company has one approval of each.
 func findExclusiveChange(approvals []*wire.ChangeApproval, change *ledger.Change) (int, *ledger.Change) {
 	for index, approval := range approvals {
 		held, err := ledger.ParseChange(approval.GetChange())
-		if err == nil && held.Collection == change.Collection && held.KeyEpoch == change.KeyEpoch && held.AddedDependency == change.AddedDependency &&
+		if err == nil && !held.IsAuthorityChange() && held.Collection == change.Collection && held.KeyEpoch == change.KeyEpoch && held.AddedDependency == change.AddedDependency &&
 			held.GetVersionRetention().GetRevision() == change.GetVersionRetention().GetRevision() &&
 			(held.KeyEpoch != 0 || held.FormatVersion == change.FormatVersion && held.GetMembership().IsEqual(change.GetMembership())) {
 			return index, held

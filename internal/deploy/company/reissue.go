@@ -8,10 +8,13 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/wire"
@@ -52,7 +55,13 @@ func (d *Directory) ReissueClient(profilePath, newName, outputPath string) error
 		return err
 	}
 	client := provision.ClientSpec{Name: record.Name, Follows: record.Following != nil, Format1Keys: format1Keys}
-	profile, err := member.ReissueClientProfile(d.env, original, client, client.Follows && hasAllRevocations, d.findOrdererAddress)
+	var profile *wire.ClientProfile
+	if addsCollections := client.Follows && hasAllRevocations; d.isEarlierProfile(original) {
+		record.copyPermissions(&client)
+		profile, err = member.ReissueEarlierProfile(d.env, original, client, record.ExpiresAt.Unix(), addsCollections, d.findOrdererAddress)
+	} else {
+		profile, err = member.ReissueClientProfile(d.env, original, client, addsCollections, d.findOrdererAddress)
+	}
 	if err == nil && client.Follows {
 		record.Following, err = d.saveFollowing(profile)
 	}
@@ -89,6 +98,10 @@ func (d *Directory) loadIssuedProfile(member *provision.Member, path string) (pr
 	if profile, err = config.LoadClientProfile(path); err != nil {
 		return nil, record, err
 	}
+	if d.isEarlierProfile(profile) {
+		record, err = d.loadEarlierRecord(profile, path)
+		return profile, record, err
+	}
 	credentials, err := member.VerifyCredentials(profile)
 	var certificate *x509.Certificate
 	if err == nil {
@@ -117,6 +130,36 @@ func (d *Directory) loadIssuedProfile(member *provision.Member, path string) (pr
 		record.Following, err = d.saveFollowing(profile)
 	}
 	return profile, record, err
+}
+
+// isEarlierProfile reports whether profile is of this company, and predates its authority key.
+func (d *Directory) isEarlierProfile(profile *wire.ClientProfile) bool {
+	manifest := ledger.FindEncodedCompany(profile.Directory, d.company.GetID())
+	return profile.Company == d.company.Manifest.Id && ledger.ExtendsAuthorities(d.company.Manifest, manifest) && ledger.GetAuthorityEpoch(manifest) < d.getAuthorityEpoch()
+}
+
+// loadEarlierRecord builds no record from profile, which a thief of the replaced key may have issued.
+func (d *Directory) loadEarlierRecord(profile *wire.ClientProfile, path string) (record IssuedClient, _ error) {
+	publicKey, err := crypto.DerivePublicKey(profile.SigningSeed)
+	if err == nil {
+		err = readJSON(filepath.Join(d.path, clientsDirectoryName, hex.EncodeToString(publicKey)+".json"), &record, &record.FormatVersion)
+	}
+	if errors.Is(err, fs.ErrNotExist) || err == nil && record.Name == "" {
+		err = fmt.Errorf(`%s is signed by a replaced authority key, and the directory has no record of its key %x; run "cordon client issue" for a new one`, path, publicKey)
+	}
+	return record, err
+}
+
+// copyPermissions reverses recordClient.
+func (c IssuedClient) copyPermissions(client *provision.ClientSpec) {
+	client.ReadOnly, client.AdministersContracts, client.ServesUsers = c.ReadOnly, c.AdministersContracts, c.ServesUsers
+	client.Roles, client.Readable, client.Writable = c.Roles, c.Readable, c.Writable
+	if len(c.Roles) == 0 {
+		client.Roles = strings.Split(c.Role, ",")
+	}
+	for _, scope := range c.Scopes {
+		client.Scopes = append(client.Scopes, ParseScope(scope))
+	}
 }
 
 // retireFormat1Profiles makes the orderers reject every profile that v0.1.0 has issued, until it is reissued.

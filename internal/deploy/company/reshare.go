@@ -44,7 +44,7 @@ func (d *Directory) ReplaceExecutors(options BundleOptions) error {
 	if err != nil {
 		return err
 	}
-	authority, err := d.env.Suite.NewSigner(d.state.AuthoritySeed)
+	authority, err := d.newAuthoritySigner()
 	if err != nil {
 		return err
 	}
@@ -197,7 +197,7 @@ func (d *Directory) FinishReshare(transcriptPath, outputDirectory string) error 
 }
 
 func (d *Directory) certifyReleaseKey(transcript *reshare.Transcript) error {
-	authority, err := d.env.Suite.NewSigner(d.state.AuthoritySeed)
+	authority, err := d.newAuthoritySigner()
 	if err == nil {
 		d.setReleaseKeys(ledger.ReplaceReleaseKey(d.state.ReleaseKeys, ledger.CertifyReleaseKey(authority, transcript.Cluster, transcript.NextKeys)))
 	}

@@ -3,6 +3,7 @@ package company
 import (
 	"bytes"
 	"cmp"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -148,6 +149,10 @@ func (d *Directory) WriteRestore(plans []*restoreplan.Plan, options RestoreOptio
 	if err := cmp.Or(d.suspendClientsIfNeeded(plans), d.retireAllCertificates()); err != nil {
 		return err
 	}
+	if d.getSwitchedEpoch() < d.getAuthorityEpoch() {
+		d.state.Rotation.SwitchedEpoch, d.state.Rotation.Revision = d.getAuthorityEpoch(), d.computeNextRevision()
+		d.warnings = append(d.warnings, "the restore gives the nodes certificates of the new TLS authority, so reissue every profile and the operator hosts' files")
+	}
 	d.state.ShareSwitch = nil // Every node applies its update before any starts.
 	options.extendUpdate = func(path string, content *envelope.Content) error {
 		update, node := content.Update, ledger.NodeID(content.Update.Config.Node)
@@ -165,7 +170,7 @@ func (d *Directory) WriteRestore(plans []*restoreplan.Plan, options RestoreOptio
 
 // authorizeRestart signs the block that follows plan.Tip, and records it in the state.
 func (d *Directory) authorizeRestart(member *provision.Member, plan *restoreplan.Plan) (*wire.Block, error) {
-	authority, err := d.env.Suite.NewSigner(d.state.AuthoritySeed)
+	authority, err := d.newAuthoritySigner()
 	if err != nil {
 		return nil, err
 	}
@@ -252,21 +257,29 @@ func (d *Directory) checkConfigOrigins(lostConfigs []*wire.NodeConfig) error {
 	member, err := d.join()
 	for _, nodeConfig := range lostConfigs {
 		if err == nil {
-			err = checkConfigOrigin(member.Directory, nodeConfig)
+			err = d.checkConfigOrigin(member.Directory, nodeConfig)
 		}
 	}
 	return err
 }
 
 // checkConfigOrigin requires that nodeConfig has its node's TLS key, of any generation and age, since anyone can encrypt to the recovery key.
-func checkConfigOrigin(directory *ledger.Directory, nodeConfig *wire.NodeConfig) error {
+func (d *Directory) checkConfigOrigin(directory *ledger.Directory, nodeConfig *wire.NodeConfig) error {
 	node := ledger.NodeID(nodeConfig.Node)
 	own, err := ledger.NewDirectory(nodeConfig.Directory, directory.Suite)
 	if err == nil {
 		err = transport.CheckIdentityOrigin(own, node, nodeConfig.Tls)
 	}
-	if company := directory.FindCompany(node.Cluster().Company); err == nil && (company == nil || !bytes.Equal(own.FindCompany(company.ID).TLSAuthority, company.TLSAuthority)) {
-		err = errors.New("they are from another company directory")
+	// A backup of the directory may predate the TLS authority of nodeConfig.
+	if manifest := ledger.FindEncodedCompany(nodeConfig.Directory, d.company.GetID()); err == nil && ledger.GetAuthorityEpoch(manifest) > d.getAuthorityEpoch() &&
+		d.isPinnedExtension(manifest) && bytes.Equal(manifest.TlsAuthority, d.company.Manifest.TlsAuthority) {
+		directory = own
+	}
+	if err == nil {
+		certificate, _ := x509.ParseCertificate(nodeConfig.Tls.Certificate) // CheckIdentityOrigin has parsed it.
+		if _, err = transport.FindIssuer(directory.FindCompany(d.company.GetID()), certificate); err != nil {
+			err = errors.New("they are from another company directory, or from before the retirement of its TLS authority")
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("keys of %s: %w", directory.FormatNodeName(node), err)

@@ -40,8 +40,9 @@ type IssuedClient struct {
 	ReadOnly bool     `json:"read_only,omitempty"`
 	// Following is nil unless the client was issued with the right to later collections.
 	Following *Following `json:"following,omitempty"`
-	// Role has the roles, separated by commas.
+	// Role has the roles, separated by commas. Roles has them too, if one contains a comma.
 	Role                 string    `json:"role,omitempty"`
+	Roles                []string  `json:"roles,omitempty"`
 	Readable             []string  `json:"readable,omitempty"`
 	Writable             []string  `json:"writable,omitempty"`
 	ServesUsers          bool      `json:"serves_users,omitempty"`
@@ -84,6 +85,9 @@ func (d *Directory) recordClient(client provision.ClientSpec, profile *wire.Clie
 
 func (c *IssuedClient) setPermissions(client provision.ClientSpec) {
 	c.Role, c.Readable, c.Writable, c.ServesUsers = strings.Join(client.Roles, ","), client.Readable, client.Writable, client.ServesUsers
+	if slices.ContainsFunc(client.Roles, func(role string) bool { return strings.Contains(role, ",") }) {
+		c.Roles = client.Roles
+	}
 }
 
 // formatScopes reverses ParseScope.
@@ -146,7 +150,7 @@ func (d *Directory) RevokeClients(names, keys []string, outputPath string) ([]Is
 			return nil, fmt.Errorf("key %.80q is not %d hexadecimal digits; \"cordon client list\" prints the keys", client.Key, 2*crypto.PublicKeySize)
 		}
 	}
-	authority, err := d.env.Suite.NewSigner(d.state.AuthoritySeed)
+	authority, err := d.newAuthoritySigner()
 	if err != nil {
 		return nil, err
 	}

@@ -187,6 +187,9 @@ func (d *Directory) ListNextSteps() (steps []string, _ error) {
 	joining := slices.Sorted(maps.Keys(d.state.JoinKeys))
 	addStep(len(joining) > 0, `once the members of %q have sent their invitations and exports, run "cordon collection join --exports"; `+
 		"if they have canceled the addition, pass --abandon instead", joining)
+	addStep(len(d.listOtherPins()) > 0, "another recovery key than this directory's is pinned by %s; unless you have pinned that one, "+
+		"the authority key is stolen, so replace it", d.formatNodeNames(d.listOtherPins()))
+	addStep(d.describeRotationStep() != "", "%s", d.describeRotationStep())
 	addStep(d.hasSuspendedClients(), `repeat the revocations and purges that the restore may have lost, and then run "cordon company resume-clients"`)
 	digest, err := d.computeIssuedDigest()
 	hasChange := d.state.IssuedDigest != nil && !slices.Equal(digest, d.state.IssuedDigest) || d.state.RevisionGap > 0 ||
@@ -222,7 +225,7 @@ func (d *Directory) computeIssuedDigest() ([]byte, error) {
 		return nil, err
 	}
 	content := &wire.NodeConfig{Node: uint32(ledger.ClusterID{Company: member.GetID()}.Orderer(0)), Directory: member.EncodeOrdererDirectory()}
-	content.UnfinishedAdditions = member.ListUnfinishedAdditions()
+	content.UnfinishedAdditions, content.AuthorityPin = member.ListUnfinishedAdditions(), d.state.AuthorityPin
 	err = d.addRevokedCertificates(content)
 	digest := sha256.Sum256(wire.Encode(content))
 	return digest[:], err

@@ -189,7 +189,9 @@ func (d *Directory) buildUpdate(member *provision.Member, plan *wiring.Plan, nod
 	if err != nil {
 		return nil, err
 	}
-	nodeConfig.Revision = d.state.Revision
+	if nodeConfig.Revision = d.state.Revision; d.getSwitchedEpoch() < d.getAuthorityEpoch() {
+		nodeConfig.Tls = nil // The node's peers may not trust the new TLS authority yet.
+	}
 	nodeConfig.CollectionSecrets = slices.DeleteFunc(nodeConfig.CollectionSecrets, func(secret *wire.CollectionSecret) bool {
 		return !keyring.HasKey(secret) && secret.KeyEpoch == 0
 	})

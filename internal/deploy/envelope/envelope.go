@@ -44,6 +44,8 @@ type Content struct {
 	RevisionTags map[uint64][]byte `json:"revision_tags,omitempty"`
 	// IsFromKeyBackup is set in the update of a restore, if the node's configuration comes from a key backup.
 	IsFromKeyBackup bool `json:"is_from_key_backup,omitempty"`
+	// IsAfterTheft makes the first update of an authority epoch replace whatever updates the node has. Open clears it in any other.
+	IsAfterTheft bool `json:"is_after_theft,omitempty"`
 	// RecordsKey is the age identity that decrypts the imported records. AddRecords sets it.
 	RecordsKey string `json:"records_key,omitempty"`
 	// RecordsBytes is the total size of the encrypted files of AddRecords.
@@ -67,7 +69,11 @@ type Envelope struct {
 	// IsEncrypted is false only during an upgrade from v0.1.0, whose nodes cannot report their envelope keys.
 	IsEncrypted bool   `json:"is_encrypted"`
 	Payload     []byte `json:"payload"`
-	Signature   []byte `json:"signature"`
+	// Authorities are the company's later authority keys, of which the last has made Signature.
+	Authorities []*wire.Authority `json:"authorities,omitempty"`
+	Signature   []byte            `json:"signature"`
+	// TrustedFingerprint is empty, or the company's fingerprint as the node's operator has confirmed it. It stands in for the pinned key.
+	TrustedFingerprint string `json:"-"`
 }
 
 func (e Envelope) frameFields() []byte {
@@ -92,6 +98,7 @@ func Save(directory string, content *Content, authority crypto.Signer, publicKey
 	if certificate, err := x509.ParseCertificate(content.Update.Config.Tls.GetCertificate()); err == nil {
 		e.NotBefore, e.NotAfter = certificate.NotBefore.Unix(), certificate.NotAfter.Unix()
 	}
+	e.Authorities = ledger.FindEncodedCompany(content.Update.Config.Directory, e.Node.Cluster().Company).GetLaterAuthorities()
 	if e.Payload, err = json.Marshal(encodedContent{*content, encodedUpdate}); err == nil && e.IsEncrypted {
 		e.Payload, err = seal.EncryptMessage(rand.Reader, publicKey, []byte(encryptionContext), e.Payload)
 	}
@@ -145,11 +152,15 @@ func Decode(encoded []byte) (*Envelope, error) {
 // The caller must still check the revision.
 func (e *Envelope) Open(nodeConfig *wire.NodeConfig) (*Content, error) {
 	node := ledger.NodeID(nodeConfig.Node)
-	company := findCompany(nodeConfig.Directory, node.Cluster().Company)
+	company := ledger.FindEncodedCompany(nodeConfig.Directory, node.Cluster().Company)
 	if e.Node.Cluster().Company != node.Cluster().Company {
 		return nil, fmt.Errorf("it is for a node of another company, but this node is %s", node.FormatName(company.GetName()))
 	}
-	verifier, err := crypto.NewSuite().NewVerifier(company.GetAuthorityKey())
+	signer := &wire.Company{AuthorityKey: company.GetAuthorityKey(), LaterAuthorities: e.Authorities}
+	if err := e.checkAuthorities(signer, company, nodeConfig.AuthorityPin); err != nil {
+		return nil, err
+	}
+	verifier, err := crypto.NewSuite().NewVerifier(ledger.GetAuthorityKey(signer))
 	if err != nil || !verifier.Verify(e.frameFields(), e.Signature) {
 		return nil, errors.New("it lacks the signature of this node's company, so it is altered or from another company directory")
 	}
@@ -168,15 +179,29 @@ func (e *Envelope) Open(nodeConfig *wire.NodeConfig) (*Content, error) {
 	if decoder.Decode(&encoded) != nil {
 		return nil, errors.New("it is from a later program; install that on this machine")
 	}
-	encoded.Content.Update, err = config.DecodeNodeUpdate(encoded.Update)
-	return &encoded.Content, err
+	content := &encoded.Content
+	if content.Update, err = config.DecodeNodeUpdate(encoded.Update); err != nil {
+		return nil, err
+	}
+	if manifest := ledger.FindEncodedCompany(content.Update.Config.GetDirectory(), node.Cluster().Company); manifest != nil &&
+		ledger.ComputeAuthorityFingerprint(manifest) != ledger.ComputeAuthorityFingerprint(signer) {
+		return nil, errors.New("it installs other authority keys than those that have signed it")
+	}
+	content.IsAfterTheft = content.IsAfterTheft && ledger.GetAuthorityEpoch(signer) > ledger.GetAuthorityEpoch(company)
+	return content, nil
 }
 
-func findCompany(directory *wire.Directory, id ledger.CompanyID) *wire.Company {
-	for _, company := range directory.GetCompanies() {
-		if ledger.CompanyID(company.GetId()) == id {
-			return company
+// checkAuthorities requires that signer has the keys of held, the node's own manifest, and only further ones that the node may accept.
+func (e *Envelope) checkAuthorities(signer, held *wire.Company, firstPin []byte) error {
+	switch {
+	case !ledger.ExtendsAuthorities(signer, held):
+		return errors.New("it is not signed with the company's current authority key, so it is forged or from an old copy of the company directory")
+	case e.TrustedFingerprint != "":
+		if !strings.EqualFold(strings.TrimSpace(e.TrustedFingerprint), ledger.ComputeAuthorityFingerprint(signer)) {
+			return fmt.Errorf("its authority key does not have the fingerprint %.80q", e.TrustedFingerprint)
 		}
+	case ledger.VerifyAuthorityChain(crypto.NewSuite(), signer, held, firstPin) != nil:
+		return fmt.Errorf(`%w; if your company has replaced that key, pass its new fingerprint to "cordon node apply --fingerprint"`, ledger.ErrNotPinned)
 	}
 	return nil
 }

@@ -55,7 +55,7 @@ func collectState(ctx context.Context, nodeConfig *wire.NodeConfig) (State, erro
 	node := ledger.NodeID(nodeConfig.Node)
 	state := State{
 		Node: node, ProgramVersion: host.GetProgramVersion(), NewestFormat: ledger.CurrentFormat, Revision: nodeConfig.Revision, WrittenAt: time.Now().Unix(),
-		ShareGeneration: ledger.FindEncodedClusterKeys(nodeConfig.Directory, node.Cluster()).GetShareGeneration(),
+		ShareGeneration: ledger.FindEncodedClusterKeys(nodeConfig.Directory, node.Cluster()).GetShareGeneration(), AuthorityPin: nodeConfig.AuthorityPin,
 	}
 	if state.EnvelopeKey, err = envelope.DerivePublicKey(nodeConfig); err != nil {
 		return State{}, err
@@ -103,6 +103,7 @@ func (s *State) addStatus(status *host.Status, directory *ledger.Directory) {
 		id := directory.ComputeCollectionID(reported.Name)
 		if index := slices.IndexFunc(s.Collections, func(c Collection) bool { return c.ID == id }); index >= 0 {
 			s.Collections[index].IsStarted, s.Collections[index].Format = reported.Height >= directory.FindCollection(id).GetFirstHeight(), reported.Format
+			s.Collections[index].AuthorityEpoch = reported.AuthorityEpoch
 		}
 	}
 }

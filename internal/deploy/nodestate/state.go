@@ -35,6 +35,8 @@ type State struct {
 	ShareGeneration uint32 `json:"share_generation"`
 	// EnvelopeKey is the public key to which the node's updates are encrypted. A state of v0.4.0 and an export have none.
 	EnvelopeKey []byte `json:"envelope_key,omitempty"`
+	// AuthorityPin is that of the configuration.
+	AuthorityPin []byte `json:"authority_pin,omitempty"`
 	// UpdateKey is the public key of an executor's update secret, if it has one.
 	UpdateKey   []byte       `json:"update_key,omitempty"`
 	Collections []Collection `json:"collections"`
@@ -51,6 +53,8 @@ type Collection struct {
 	// Both are zero for a stopped node.
 	IsStarted bool          `json:"is_started"`
 	Format    ledger.Format `json:"format"`
+	// AuthorityEpoch is node.CollectionStatus.AuthorityEpoch.
+	AuthorityEpoch uint32 `json:"authority_epoch,omitempty"`
 	// Keys are those of which an executor has stored a valid share.
 	Keys []Key `json:"keys,omitempty"`
 }
@@ -86,6 +90,8 @@ func (s State) checkFields() error {
 		return fmt.Errorf("newest_format is outside %d..%d", ledger.Format2, maxFormat)
 	case len(s.EnvelopeKey) > 0 && len(s.EnvelopeKey) != publicKeyBytes:
 		return fmt.Errorf("envelope_key is not a key of %d bytes", publicKeyBytes)
+	case len(s.AuthorityPin) > 0 && len(s.AuthorityPin) != publicKeyBytes:
+		return fmt.Errorf("authority_pin is not a key of %d bytes", publicKeyBytes)
 	case len(s.UpdateKey) > 0 && (!isExecutor || len(s.UpdateKey) != publicKeyBytes):
 		return fmt.Errorf("update_key is not an executor's key of %d bytes", publicKeyBytes)
 	}

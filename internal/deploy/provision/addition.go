@@ -57,6 +57,8 @@ func (m *Member) BuildAddition(collection *ledger.Collection, manifest *wire.Com
 		return nil, fmt.Errorf("collection %q started in format 1, and can gain no member; copy its records to a new collection", collection.Name)
 	case m.GetApprovedFormat() < ledger.Format3:
 		return nil, fmt.Errorf("%q must first approve format %d", m.Manifest.Name, ledger.Format3)
+	case ledger.GetAuthorityEpoch(manifest) > 0 && collection.GetApprovedFormat() < ledger.Format5:
+		return nil, fmt.Errorf("%q has replaced its authority key, so collection %q must first have format %d", manifest.Name, collection.Name, ledger.Format5)
 	case len(collection.LaterMembers) >= ledger.MaxAddedMemberCount:
 		return nil, fmt.Errorf("collection %q has already gained %d members", collection.Name, ledger.MaxAddedMemberCount)
 	}

@@ -26,6 +26,8 @@ type Company struct {
 	Manifest      *wire.Company
 	TLSAuthority  *transport.Authority
 	AuthoritySeed []byte
+	// AuthorityPin is wire.NodeConfig.AuthorityPin.
+	AuthorityPin []byte
 	// Clusters has one entry per shard.
 	Clusters []ClusterSecrets
 	// RefusedKeyCount is the number of the manifest's first retired keys whose attestations the nodes refuse, from format 3 on.

@@ -24,6 +24,8 @@ type Terms struct {
 	GenesisRoots []ledger.Hash
 	// Format of zero means ledger.CurrentFormat.
 	Format ledger.Format
+	// AuthorityEpochs is in ascending order of company.
+	AuthorityEpochs ledger.AuthorityEpochs
 }
 
 // Proposal is an unsigned descriptor and its collection secret. It goes to the members only.
@@ -114,7 +116,7 @@ func encodeDescriptor(parameters ledger.Parameters, terms Terms, secret []byte) 
 	if err != nil {
 		return nil, fmt.Errorf("collection %q: %w", terms.Name, err)
 	}
-	descriptor := &wire.Descriptor{Name: terms.Name, PublicKey: key.GetPublicKey()}
+	descriptor := &wire.Descriptor{Name: terms.Name, PublicKey: key.GetPublicKey(), AuthorityEpochs: terms.AuthorityEpochs}
 	ledger.SetDescriptorFormat(descriptor, cmp.Or(terms.Format, ledger.CurrentFormat))
 	descriptor.Committee = slices.Clone(terms.Committee)
 	slices.SortFunc(descriptor.Committee, func(a, b *wire.Seat) int { return cmp.Compare(a.Company, b.Company) })

@@ -141,7 +141,10 @@ func (m *Member) encodeDirectory(collections []*ledger.Collection, isForOrderer 
 				continue
 			}
 			if !isForOrderer {
-				manifest = &wire.Company{Id: manifest.Id, Name: manifest.Name, TlsAuthority: manifest.TlsAuthority, AuthorityKey: manifest.AuthorityKey}
+				manifest = &wire.Company{
+					Id: manifest.Id, Name: manifest.Name, TlsAuthority: manifest.TlsAuthority, AuthorityKey: manifest.AuthorityKey,
+					LaterAuthorities: manifest.LaterAuthorities, FirstTrustedEpoch: manifest.FirstTrustedEpoch,
+				}
 			}
 		}
 		directory.Companies = append(directory.Companies, manifest)

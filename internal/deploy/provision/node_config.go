@@ -42,6 +42,9 @@ func (m *Member) BuildNodeConfig(env Environment, node ledger.NodeID, getAddress
 		NodesOnMachine: 1,
 		RequiredFormat: m.GetApprovedFormat().EncodeIfAbove3(),
 	}
+	if m.GetApprovedFormat() >= ledger.Format5 {
+		nodeConfig.AuthorityPin = m.AuthorityPin
+	}
 	for _, company := range m.Directory.Companies {
 		for _, peer := range m.Parameters.ListCompanyNodes(company.ID) {
 			if m.Parameters.IsPathAllowed(node, peer) {

@@ -80,10 +80,23 @@ type Transcript struct {
 }
 
 // Verify checks all that is public in encoded, which company must have started. The result aliases encoded.
-func Verify(directory *ledger.Directory, company ledger.CompanyID, encoded *wire.ReshareTranscript) (t *Transcript, err error) {
+func Verify(directory *ledger.Directory, company ledger.CompanyID, encoded *wire.ReshareTranscript) (*Transcript, error) {
+	return verifyTranscript(directory, company, encoded, false)
+}
+
+// VerifyFinished is Verify for a transcript that the company directory has stored, perhaps before it replaced its authority key.
+func VerifyFinished(directory *ledger.Directory, company ledger.CompanyID, encoded *wire.ReshareTranscript) (*Transcript, error) {
+	return verifyTranscript(directory, company, encoded, true)
+}
+
+func verifyTranscript(directory *ledger.Directory, company ledger.CompanyID, encoded *wire.ReshareTranscript, allowsEarlierKey bool) (t *Transcript, err error) {
 	t = &Transcript{Encoded: encoded, directory: directory, entries: encoded.Entries, requestDigest: ledger.ComputeHash(requestDomain, encoded.Request)}
 	issuer := directory.FindCompany(company)
-	if issuer == nil || !issuer.Authority.Verify(ledger.FrameMessage(requestDomain, encoded.Request), encoded.Signature) {
+	var firstEpoch uint32
+	if issuer != nil && !allowsEarlierKey {
+		firstEpoch = issuer.GetAuthorityEpoch()
+	}
+	if issuer == nil || !issuer.VerifyFromEpoch(firstEpoch, ledger.FrameMessage(requestDomain, encoded.Request), encoded.Signature) {
 		return nil, errors.New("the request was altered, or is from another company directory")
 	}
 	request, count := &t.Request, directory.ExecutorCount()

@@ -36,17 +36,21 @@ const (
 // load the result, and waits until it works again or ctx is done. It then writes the node's state to
 // updateDirectory. A repetition finishes an interrupted call.
 func Apply(ctx context.Context, configPath, updateDirectory string) (Outcome, error) {
-	return applyAndWriteState(ctx, configPath, updateDirectory, false)
+	return ApplyWith(ctx, configPath, updateDirectory, Options{})
 }
 
-// ApplyAfterLoss is Apply for a node that cannot get an earlier update, or this one's imported records. The
-// caller asserts that the node has never run a collection that its configuration lacks.
-func ApplyAfterLoss(ctx context.Context, configPath, updateDirectory string) (Outcome, error) {
-	return applyAndWriteState(ctx, configPath, updateDirectory, true)
+// Options are the assertions of the operator at a node's machine.
+type Options struct {
+	// IsAfterLoss is for a node that cannot get an earlier update, or this one's imported records. It asserts
+	// that the node has never run a collection that its configuration lacks.
+	IsAfterLoss bool
+	// Fingerprint is envelope.Envelope.TrustedFingerprint.
+	Fingerprint string
 }
 
-func applyAndWriteState(ctx context.Context, configPath, updateDirectory string, isAfterLoss bool) (Outcome, error) {
-	outcome, err := applyUpdate(ctx, configPath, updateDirectory, isAfterLoss)
+// ApplyWith is Apply with options.
+func ApplyWith(ctx context.Context, configPath, updateDirectory string, options Options) (Outcome, error) {
+	outcome, err := applyUpdate(ctx, configPath, updateDirectory, options)
 	if err != nil {
 		return outcome, err
 	}
@@ -56,7 +60,7 @@ func applyAndWriteState(ctx context.Context, configPath, updateDirectory string,
 	return outcome, nil
 }
 
-func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfterLoss bool) (Outcome, error) {
+func applyUpdate(ctx context.Context, configPath, updateDirectory string, options Options) (Outcome, error) {
 	sealed, err := envelope.Load(updateDirectory)
 	if errors.Is(err, fs.ErrNotExist) && !durable.IsAbsent(getPendingReloadPath(updateDirectory)) {
 		return resumeReload(ctx, configPath, updateDirectory)
@@ -72,6 +76,7 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 	if err != nil {
 		return "", err
 	}
+	sealed.TrustedFingerprint = options.Fingerprint
 	content, err := OpenEnvelope(sealed, stored)
 	if err != nil {
 		return "", fmt.Errorf("update %s: %w", updateDirectory, err)
@@ -84,17 +89,17 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 		if !hasChecksum {
 			adoptPublicValues(stored, update.Config)
 		}
-		if merged, err = mergeConfig(stored, update, approvals, content.RetentionRevisions); err == nil {
+		if merged, err = mergeConfig(stored, content, approvals); err == nil {
 			err = checkApprovedKeys(merged, approvals)
 		}
-		if err == nil && update.RestorePlan == nil {
+		if err == nil && update.RestorePlan == nil && !content.IsAfterTheft {
 			err = checkReplacedSettings(stored, merged, content.RevisionTags)
 		}
 		if err == nil && !hasChecksum {
 			err = checkStoredSecrets(merged, approvals)
 		}
 		if err == nil {
-			newCollections, err = listNewCollections(stored, content, paths.DataDirectory, isAfterLoss)
+			newCollections, err = listNewCollections(stored, content, paths.DataDirectory, options.IsAfterLoss)
 		}
 		if err == nil {
 			err = installRestorePlan(update, paths.DataDirectory)
@@ -102,7 +107,7 @@ func applyUpdate(ctx context.Context, configPath, updateDirectory string, isAfte
 		if err != nil {
 			return "", fmt.Errorf("update %s: %w", updateDirectory, err)
 		}
-		incoming := incomingWriter{paths.DataDirectory, updateDirectory, content, merged, isAfterLoss}
+		incoming := incomingWriter{paths.DataDirectory, updateDirectory, content, merged, options.IsAfterLoss}
 		if err := incoming.writeCollections(newCollections); err != nil {
 			return "", errors.Join(err, incoming.removeCollections(newCollections))
 		}
@@ -150,7 +155,7 @@ func OpenEnvelope(sealed *envelope.Envelope, current *wire.NodeConfig) (*envelop
 	content, err := sealed.Open(current)
 	isOtherKey := errors.Is(err, envelope.ErrOtherKey)
 	switch {
-	case err == nil && sealed.Revision < current.Revision, isOtherKey && sealed.Revision <= current.Revision:
+	case err == nil && sealed.Revision < current.Revision && !content.IsAfterTheft, isOtherKey && sealed.Revision <= current.Revision:
 		return nil, NewRevisionError(sealed.Revision, current)
 	case isOtherKey:
 		return nil, fmt.Errorf("%w. If this machine is retired because it was replaced, the update is for its replacement. Otherwise the company directory "+

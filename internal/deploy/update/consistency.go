@@ -59,7 +59,8 @@ func checkCollectionsKept(earlier, later *ledger.Directory) error {
 			return fmt.Errorf("it lacks the retention of collection %q", held.Name)
 		}
 		for _, approval := range held.Approvals {
-			isKept := slices.ContainsFunc(updated.Approvals, func(other *ledger.Approval) bool {
+			// A later adoption or retirement replaces the earlier one, and follows from the manifests.
+			isKept := approval.IsAuthorityChange() || slices.ContainsFunc(updated.Approvals, func(other *ledger.Approval) bool {
 				isLaterSeat := approval.Seat != nil && other.Seat.GetRevision() > approval.Seat.Revision
 				return isLaterSeat || bytes.Equal(other.Encoded, approval.Encoded)
 			})
@@ -88,9 +89,10 @@ func checkSettingsKept(current *wire.NodeConfig, earlier, later *ledger.Director
 }
 
 // checkReplacedSettings covers the settings that every update replaces, so that an earlier value shows no gap. It lets
-// an update change them only if the same copy of the company directory has issued the node's certificate.
+// an update change them only if the same copy of the company directory has issued the node's certificate, or if it replaces that certificate's CA.
 func checkReplacedSettings(current, merged *wire.NodeConfig, tags map[uint64][]byte) error {
-	if !transport.HasOtherRevisionTag(current.Tls.GetCertificate(), ledger.NodeID(current.Node), current.Revision, tags) {
+	if !transport.HasOtherRevisionTag(current.Tls.GetCertificate(), ledger.NodeID(current.Node), current.Revision, tags) ||
+		!transport.HasSameIssuer(current.Tls.GetCertificate(), merged.Tls.GetCertificate()) {
 		return nil
 	}
 	var setting string
@@ -129,7 +131,7 @@ func describeChange(change *ledger.Change) string {
 func omitAdvancedPartners(current *wire.NodeConfig, later []*wire.Company) []*wire.Company {
 	return slices.DeleteFunc(slices.Clone(current.Directory.Companies), func(held *wire.Company) bool {
 		index := slices.IndexFunc(later, func(company *wire.Company) bool {
-			return company.Id == held.Id && bytes.Equal(company.AuthorityKey, held.AuthorityKey)
+			return company.Id == held.Id && ledger.ExtendsAuthorities(company, held) && company.FirstTrustedEpoch >= held.FirstTrustedEpoch
 		})
 		return index >= 0 && ledger.CompanyID(held.Id) != ledger.NodeID(current.Node).Cluster().Company &&
 			CheckCompaniesKept(later[index:index+1], []*wire.Company{held}) != nil
@@ -140,11 +142,14 @@ func omitAdvancedPartners(current *wire.NodeConfig, later []*wire.Company) []*wi
 func CheckCompaniesKept(earlier, later []*wire.Company) error {
 	for _, held := range earlier {
 		index := slices.IndexFunc(later, func(company *wire.Company) bool { return company.Id == held.Id })
-		if index < 0 || !bytes.Equal(later[index].AuthorityKey, held.AuthorityKey) ||
+		if index < 0 || !ledger.ExtendsAuthorities(later[index], held) ||
 			!bytes.Equal(later[index].TlsAuthority, held.TlsAuthority) || len(later[index].Clusters) != len(held.Clusters) {
 			return fmt.Errorf("it lacks the node's keys of company %q", held.Name)
 		}
 		updated := later[index]
+		if updated.FirstTrustedEpoch < held.FirstTrustedEpoch {
+			return fmt.Errorf("it lacks the retirement of a TLS authority of %q", held.Name)
+		}
 		if !extendsOrdererKeys(held, updated) {
 			return fmt.Errorf("it lacks the replacement of an orderer of %q", held.Name)
 		}

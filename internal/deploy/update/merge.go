@@ -18,15 +18,16 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// mergeConfig returns current with the changes of update. approvals is the result of extractExecutorApprovals.
-func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate, approvals []*wire.ChangeApproval, retentionRevisions map[string]uint64) (*wire.NodeConfig, error) {
-	changes := update.Config
+// mergeConfig returns current with the changes of content. approvals is the result of extractExecutorApprovals.
+// After a theft, current may have the thief's updates, so it need not be consistent with content.
+func mergeConfig(current *wire.NodeConfig, content *envelope.Content, approvals []*wire.ChangeApproval) (*wire.NodeConfig, error) {
+	update, changes := content.Update, content.Update.Config
 	directory, err := ledger.NewDirectory(changes.GetDirectory(), crypto.NewSuite())
 	if err != nil {
 		return nil, err
 	}
 	node := ledger.NodeID(current.Node)
-	if changes.Revision <= current.Revision {
+	if changes.Revision <= current.Revision && !content.IsAfterTheft {
 		return nil, NewRevisionError(changes.Revision, current)
 	}
 	merged := proto.CloneOf(current)
@@ -37,15 +38,21 @@ func mergeConfig(current *wire.NodeConfig, update *wire.NodeUpdate, approvals []
 	changes = addIssuedKeys(changes, update.IssuedKeys, merged, func(secret *wire.CollectionSecret) bool {
 		return isAgreedKey(secret, directory, approvals)
 	})
-	if err := checkConsistency(current, changes, directory, retentionRevisions); err != nil {
+	if err := checkConsistency(current, changes, directory, content.RetentionRevisions); err != nil && !content.IsAfterTheft {
 		return nil, err
 	}
 	isEqual := func(a, b *wire.Restart) bool { return proto.Equal(a, b) }
-	if update.RestorePlan == nil && !slices.EqualFunc(changes.Directory.Restarts, current.Directory.Restarts, isEqual) {
+	if update.RestorePlan == nil && !content.IsAfterTheft && !slices.EqualFunc(changes.Directory.Restarts, current.Directory.Restarts, isEqual) {
 		return nil, errors.New("it follows an update from \"cordon company restore\" that this node lacks; apply that first, or replace the node")
 	}
 	merged.Revision, merged.Directory, merged.Tls = changes.Revision, changes.Directory, cmp.Or(changes.Tls, merged.Tls)
 	merged.UnfinishedAdditions = changes.UnfinishedAdditions
+	if len(merged.AuthorityPin) == 0 {
+		merged.AuthorityPin = changes.AuthorityPin
+	}
+	if content.IsAfterTheft {
+		merged.ClientSuspension, merged.RecoveryTimeNs = nil, 0
+	}
 	// A recovered or restored company directory lacks some revocations, so the node keeps its own.
 	revoked, err := transport.ParseFingerprints(slices.Concat(merged.RevokedCertificates, changes.RevokedCertificates))
 	if err != nil {

@@ -61,7 +61,7 @@ func recoverShare(nodeConfig *wire.NodeConfig, directory *ledger.Directory, upda
 	if err := encoded.UnmarshalVT(content); err != nil {
 		return fmt.Errorf("decode its resharing transcript: %w", err)
 	}
-	transcript, err := reshare.Verify(directory, ledger.NodeID(nodeConfig.Node).Cluster().Company, encoded)
+	transcript, err := reshare.VerifyFinished(directory, ledger.NodeID(nodeConfig.Node).Cluster().Company, encoded)
 	if err != nil {
 		return fmt.Errorf("verify its resharing transcript: %w", err)
 	}

@@ -75,7 +75,7 @@ func (s *spool) storeEnvelope(id string, encoded []byte) error {
 	if phase, err := s.readPhase(id); err != nil || phase != PhaseNotApplied {
 		return errors.Join(errors.New("the node already has this update"), err)
 	}
-	if sealed.Revision <= current.Revision {
+	if sealed.Revision <= current.Revision && !content.IsAfterTheft {
 		return update.NewRevisionError(sealed.Revision, current)
 	}
 	if err := s.removeUpdates(); err != nil {

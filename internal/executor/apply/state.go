@@ -121,6 +121,7 @@ func (s *State) RunShardSection(planned *plan.Block, unstored []*Run) (*Run, err
 		Vector:          parent.Vector,
 		RejectsMessages: header.Membership.GetClosedForAll(),
 		Restarts:        header.Restarts,
+		AuthorityEpochs: header.AuthorityEpochs,
 		LogTimeOffsetNs: header.LogTimeOffsetNs,
 		Registry:        s.registry,
 		AddedMembers:    s.directory.ListAddedMembers(header),

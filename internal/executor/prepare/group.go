@@ -131,6 +131,7 @@ func (s *Stage) openParts(parts []part) {
 		for index := range p.submissions {
 			opened := p.group.open(p.submissions[index].Source)
 			opened.ApplyLimits(p.group.header.GetRules())
+			opened.ApplyAuthorities(p.group.header.GetAuthorityEpochs())
 			p.submissions[index].SetOpened(opened)
 		}
 		if !p.group.header.GetRules().HasSessions {

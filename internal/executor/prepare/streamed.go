@@ -138,7 +138,8 @@ func (s *Stage) adoptBatch(digest ledger.Hash, header *ledger.Header) *streamedB
 		return nil
 	}
 	switch g := &batch.group; {
-	case g.header.KeyEpoch != header.KeyEpoch || g.header.FormatVersion != header.FormatVersion:
+	case g.header.KeyEpoch != header.KeyEpoch || g.header.FormatVersion != header.FormatVersion,
+		!g.header.GetAuthorityEpochs().IsEqual(header.AuthorityEpochs):
 		g.cancelLease()
 		return nil
 	case g.awaitsSessions():

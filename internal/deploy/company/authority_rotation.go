@@ -1,0 +1,309 @@
+package company
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"pinegate.example/cordon/internal/config"
+	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/deploy/provision"
+	"pinegate.example/cordon/internal/deploy/reshare"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/transport"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// A rotation takes three updates, so that any two nodes can talk throughout:
+//
+//  1. After RotateAuthority, nodes trust both TLS authorities and keep their certificates. The logs adopt the new key.
+//  2. After RetireAuthority, nodes get certificates of the new one. The logs refuse the earlier keys' credentials.
+//  3. After another RetireAuthority, nodes trust only the new one.
+
+var errNoAuthorityKey = errors.New(`this copy of the directory predates the company's current authority key; restore a later backup, or run "cordon company rotate-authority"`)
+
+// authorityRotation is the progress of the company's last rotation.
+type authorityRotation struct {
+	// Revision is that of the first update of the current step.
+	Revision uint64 `json:"revision,omitempty"`
+	// SwitchedEpoch is the last authority epoch that has reached step 2.
+	SwitchedEpoch uint32 `json:"switched_epoch,omitempty"`
+	// IsAfterTheft is RotationOptions.IsAfterTheft.
+	IsAfterTheft bool `json:"is_after_theft,omitempty"`
+}
+
+// RotationOptions are the inputs of RotateAuthority.
+type RotationOptions struct {
+	// RecoveryKeyPath names the pinned recovery key. NextRecoveryKeyPath is empty, or names the one to pin from now on.
+	RecoveryKeyPath, NextRecoveryKeyPath string
+	// ExchangeDirectory receives the new manifest.
+	ExchangeDirectory string
+	// IsAfterTheft makes the nodes discard the updates that they have and this directory lacks.
+	IsAfterTheft bool
+	// IsUnpinned continues although some nodes do not pin the recovery key.
+	IsUnpinned bool
+}
+
+func (d *Directory) getAuthorityEpoch() uint32 { return ledger.GetAuthorityEpoch(d.company.Manifest) }
+
+// hasAuthorityKey is false after RecoverState from a backup that predates a rotation.
+func (d *Directory) hasAuthorityKey() bool {
+	publicKey, err := crypto.DerivePublicKey(d.state.AuthoritySeed)
+	return err == nil && bytes.Equal(publicKey, ledger.GetAuthorityKey(d.company.Manifest))
+}
+
+func (d *Directory) newAuthoritySigner() (crypto.Signer, error) {
+	if !d.hasAuthorityKey() {
+		return nil, errNoAuthorityKey
+	}
+	return d.env.Suite.NewSigner(d.state.AuthoritySeed)
+}
+
+// getSwitchedEpoch returns the last epoch whose certificates the updates have given the nodes.
+func (d *Directory) getSwitchedEpoch() uint32 {
+	return max(d.state.Rotation.SwitchedEpoch, d.company.Manifest.FirstTrustedEpoch)
+}
+
+// RotateAuthority generates a new authority key and TLS authority, erases the earlier ones, and returns the new fingerprint. It signs nothing with those.
+func (d *Directory) RotateAuthority(options RotationOptions) (fingerprint string, _ error) {
+	pinnedKey, pin, err := d.loadPinnedKey(options.RecoveryKeyPath)
+	if err != nil {
+		return "", err
+	}
+	authority := &wire.Authority{}
+	if _, authority.NextPin, err = d.loadPinnedKey(cmp.Or(options.NextRecoveryKeyPath, options.RecoveryKeyPath)); err != nil {
+		return "", err
+	}
+	if options.IsAfterTheft {
+		d.state.LaterRevisions = nil
+	}
+	member, err := d.checkRotation(options, pin)
+	if err != nil {
+		return "", err
+	}
+	if authority.KeptDigests, err = d.listKeptDigests(member); err != nil {
+		return "", err
+	}
+	manifest, epoch := d.company.Manifest, d.getAuthorityEpoch()+1
+	tlsAuthority, err := transport.NewAuthority(d.env.Random, fmt.Sprintf("%s %d", d.getName(), epoch), d.env.Now)
+	if err != nil {
+		return "", err
+	}
+	if d.state.AuthoritySeed, authority.AuthorityKey, err = crypto.GenerateSigningKey(d.env.Random); err != nil {
+		return "", err
+	}
+	if d.state.TLSAuthority, err = tlsAuthority.Export(); err != nil {
+		return "", err
+	}
+	authority.TlsAuthority = tlsAuthority.Certificate
+	authority.Signature = pinnedKey.Sign(ledger.FrameAuthority(manifest, epoch, authority))
+	manifest.LaterAuthorities = append(manifest.LaterAuthorities, authority)
+	d.state.Rotation = authorityRotation{Revision: d.computeNextRevision(), SwitchedEpoch: d.getSwitchedEpoch(), IsAfterTheft: options.IsAfterTheft}
+	if err := errors.Join(d.loadCompany(), d.signApprovalsAgain(member), d.generateMessageKey()); err != nil {
+		return "", err
+	}
+	return d.state.Manifest.computeFingerprint(), d.PublishManifest(options.ExchangeDirectory)
+}
+
+func (d *Directory) checkRotation(options RotationOptions, pin []byte) (*provision.Member, error) {
+	if err := d.adoptPublishedAuthorities(options.ExchangeDirectory); err != nil {
+		return nil, err
+	}
+	member, err := d.join()
+	switch {
+	case err != nil:
+		return nil, err
+	case d.getAuthorityEpoch() >= ledger.MaxAuthorityEpoch:
+		return nil, fmt.Errorf("the company has reached the limit of %d rotations", ledger.MaxAuthorityEpoch)
+	case d.hasAuthorityKey() && d.state.Revision < d.state.Rotation.Revision && d.getSwitchedEpoch() < d.getAuthorityEpoch() && !options.IsAfterTheft:
+		return nil, errors.New(`the authority key is already replaced, so update the nodes; "cordon company manifest" prints the fingerprint again`)
+	}
+	if err := cmp.Or(d.checkLaterRevisions(), d.checkNoReplacement(), d.requireShareSwitch(0)); err != nil {
+		return nil, err
+	}
+	// The states serve only these checks, so one that the directory refuses is no obstacle.
+	_ = d.requireConfirmation(func() error { return cmp.Or(d.checkRotationFormats(member), d.checkPin(pin)) })
+	if err := d.checkRotationFormats(member); err != nil || options.IsUnpinned {
+		return member, err
+	}
+	return member, d.checkPin(pin)
+}
+
+// adoptPublishedAuthorities takes the later keys in the company's own manifest, which partners may have accepted from a lost directory.
+func (d *Directory) adoptPublishedAuthorities(exchangeDirectory string) error {
+	var published Manifest
+	err := readJSON(GetManifestPath(exchangeDirectory, d.getName()), &published, &published.FormatVersion)
+	if err == nil && d.isPinnedExtension(published.Company) {
+		d.company.Manifest.LaterAuthorities = published.Company.LaterAuthorities
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// isPinnedExtension reports whether manifest has the company's authority keys, and the pinned keys have signed its further ones.
+func (d *Directory) isPinnedExtension(manifest *wire.Company) bool {
+	return ledger.ExtendsAuthorities(manifest, d.company.Manifest) && ledger.VerifyAuthorityChain(d.env.Suite, manifest, d.company.Manifest, d.state.AuthorityPin) == nil
+}
+
+// checkRotationFormats requires format 5 in every log, since an earlier one would trust the replaced key for ever.
+func (d *Directory) checkRotationFormats(member *provision.Member) error {
+	if d.getAuthorityEpoch() > 0 {
+		return nil
+	}
+	var names []string
+	for _, collection := range member.Directory.Collections {
+		hasFormat := ledger.NewGenesisHeader(collection).GetRules().RotatesAuthorities || collection.IsAbandoned && !d.mayHaveStarted(collection.Name)
+		for _, state := range d.state.NodeStates {
+			hasFormat = hasFormat || state.Node.Role() == ledger.RoleOrderer && state.FindCollection(collection.ID).Format >= ledger.Format5
+		}
+		if !hasFormat || member.GetApprovedFormat() < ledger.Format5 {
+			names = append(names, collection.Name)
+		}
+	}
+	if len(names) > 0 {
+		return fmt.Errorf("nothing was changed, because the collections %q would keep trusting the old key: no confirmed state of an orderer shows them in format %d; "+
+			"see docs/upgrade.md, and remove a member that does not upgrade", names, ledger.Format5)
+	}
+	return nil
+}
+
+// listKeptDigests returns the digests of the release key certificates and the restarts that the directory knows.
+func (d *Directory) listKeptDigests(member *provision.Member) (digests [][]byte, _ error) {
+	certificates := slices.Clone(d.state.ReleaseKeys)
+	for shard, keys := range d.company.Manifest.Clusters {
+		for generation := uint32(1); generation < keys.ShareGeneration; generation++ {
+			encoded, err := config.LoadReshareTranscript(d.getTranscriptPath(shard, generation))
+			if errors.Is(err, fs.ErrNotExist) {
+				continue
+			} else if err != nil {
+				return nil, err
+			}
+			transcript, err := reshare.VerifyFinished(member.Directory, member.GetID(), encoded)
+			if err != nil {
+				return nil, fmt.Errorf("%s: %w", d.getTranscriptPath(shard, generation), err)
+			}
+			if transcript.Request.ReplacesReleaseKey && transcript.NextKeys != nil {
+				certificates = append(certificates, ledger.DescribeReleaseKey(transcript.Cluster, transcript.NextKeys))
+			}
+		}
+	}
+	for _, certificate := range certificates {
+		digests = append(digests, new(ledger.ComputeReleaseKeyDigest(certificate))[:])
+	}
+	for _, collection := range member.Directory.Collections {
+		for _, restart := range collection.Restarts {
+			digests = append(digests, new(ledger.ComputeRestartDigest(restart))[:])
+		}
+	}
+	return digests, nil
+}
+
+// signApprovalsAgain signs the company's approvals with the new key, since voters ignore offers of the earlier one.
+func (d *Directory) signApprovalsAgain(member *provision.Member) (err error) {
+	for _, collection := range member.Directory.Collections {
+		for _, approval := range d.state.Collections[collection.Name].Agreement.Approvals {
+			if approval.Signature, err = d.signAsAuthority(collection.FrameChange(approval.Change)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// approveAuthorityChanges replaces the company's adoptions and retirements with those that follow from the manifests.
+func (d *Directory) approveAuthorityChanges() error {
+	for _, c := range d.state.Collections {
+		c.Agreement.Approvals = slices.DeleteFunc(c.Agreement.Approvals, func(approval *wire.ChangeApproval) bool {
+			change, _ := ledger.ParseChange(approval.Change) // join reports an error.
+			return change.IsAuthorityChange()
+		})
+	}
+	if !slices.ContainsFunc(append(d.listPeerNames(), d.getName()), func(name string) bool { return ledger.GetAuthorityEpoch(d.getManifest(name).Company) > 0 }) {
+		return nil
+	}
+	member, err := d.join()
+	if err != nil {
+		return err
+	}
+	return d.ApproveChanges(member.ListAuthorityChanges(d.getSwitchedEpoch())...)
+}
+
+// RetireAuthority starts the next step of a rotation, and reports whether that is the last. Unless skipsChecks is set, the nodes must have finished the current one.
+func (d *Directory) RetireAuthority(skipsChecks bool) (isLast bool, _ error) {
+	epoch := d.getAuthorityEpoch()
+	if d.company.Manifest.FirstTrustedEpoch == epoch {
+		return false, errors.New(`no earlier authority key is trusted; a rotation starts with "cordon company rotate-authority"`)
+	}
+	if err := d.checkCurrent(); err != nil {
+		return false, err
+	}
+	if !skipsChecks {
+		if err := d.requireConfirmation(d.checkRotationStep); err != nil {
+			return false, fmt.Errorf("%w; --skip-checks continues without that, and stops what has not followed until it does", err)
+		}
+	}
+	if isLast = d.getSwitchedEpoch() == epoch; isLast {
+		d.company.Manifest.FirstTrustedEpoch = epoch
+	}
+	d.state.Rotation.SwitchedEpoch, d.state.Rotation.Revision = epoch, d.computeNextRevision()
+	if err := cmp.Or(d.approveAuthorityChanges(), d.signManifest()); err != nil {
+		return false, err
+	}
+	return isLast, d.saveState()
+}
+
+// checkRotationStep requires the current step's update on every node, and the new key in every log.
+func (d *Directory) checkRotationStep() error {
+	member, err := d.join()
+	if err != nil {
+		return err
+	}
+	if behind := d.listUnconfirmedNodes(member.Parameters.ListCompanyNodes(member.GetID()), d.state.Rotation.Revision); len(behind) > 0 {
+		return fmt.Errorf("update %s, and confirm their states", d.formatNodeNames(behind))
+	}
+	var names []string
+	for _, collection := range member.Directory.Collections {
+		isAdopted := !d.mayHaveStarted(collection.Name)
+		for _, state := range d.state.NodeStates {
+			isAdopted = isAdopted || state.Node.Role() == ledger.RoleOrderer && state.FindCollection(collection.ID).AuthorityEpoch >= d.getAuthorityEpoch()
+		}
+		if !isAdopted {
+			names = append(names, collection.Name)
+		}
+	}
+	if len(names) > 0 {
+		return fmt.Errorf(`no confirmed state shows the new key in %q; once their other members have run "cordon company add-peer --replace-keys" and updated their nodes, `+
+			"confirm the orderers' states again", names)
+	}
+	return nil
+}
+
+// describeRotationStep returns the next step of an unfinished rotation, or "".
+func (d *Directory) describeRotationStep() string {
+	switch err := d.checkRotationStep(); {
+	case d.company.Manifest.FirstTrustedEpoch == d.getAuthorityEpoch():
+		return ""
+	case err != nil:
+		return "to continue the rotation of the authority key: " + err.Error()
+	case d.getSwitchedEpoch() < d.getAuthorityEpoch():
+		return `reissue every client profile and the operator hosts' files, and then run "cordon company retire-authority"`
+	default:
+		return `run "cordon company retire-authority" again, so that the nodes refuse the earlier certificates`
+	}
+}
+
+// hasEarlierIssuer reports whether a replaced TLS authority, whose key may be stolen, has issued the DER certificate of a node.
+func (d *Directory) hasEarlierIssuer(certificate []byte) bool {
+	_, _, isCurrent := d.company.TLSAuthority.DescribeNodeCertificate(certificate)
+	return d.getAuthorityEpoch() > 0 && d.hasAuthorityKey() && !isCurrent
+}
+
+// mayBeFromThief reports whether the revision in the DER certificate of a node says nothing about the copies of this directory.
+func (d *Directory) mayBeFromThief(certificate []byte) bool {
+	return d.state.Rotation.IsAfterTheft && d.hasEarlierIssuer(certificate)
+}
