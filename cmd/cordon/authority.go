@@ -17,7 +17,7 @@ func newRotateAuthorityCommand() *cobra.Command {
 	})
 	addRequiredFlag(command, &options.RecoveryKeyPath, "secret-key", "the secret `file` of the recovery key that the nodes pin")
 	command.Flags().StringVar(&options.NextRecoveryKeyPath, "new-secret-key", "", "the secret `file` of another recovery key, which the nodes pin from now on")
-	command.Flags().BoolVar(&options.IsAfterTheft, "stolen", false, "make the nodes discard any update that this directory has not written; only for its latest copy")
+	command.Flags().BoolVar(&options.IsAfterTheft, "discard-updates", false, "make the nodes discard a thief's updates; never for a backup that may lack your own")
 	command.Flags().BoolVar(&options.IsUnpinned, "unpinned", false, `continue although nodes do not pin this recovery key; they need "cordon node apply --fingerprint"`)
 	addExchangeFlag(command, &options.ExchangeDirectory)
 	return command

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/consensus"
+	"pinegate.example/cordon/internal/deploy/provision/provisiontest"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/wire"
@@ -134,6 +135,22 @@ func TestOnlyLeavingMemberAcceptsItsRestartOfSharedCollection(t *testing.T) {
 		certificate := consensus.SignRestartCertificate(require.Value(f.directory.Suite.NewSigner(f.member.AuthoritySeed)), header)
 		if _, err := f.committee.VerifyBlockCertificate(f.directory, header, certificate); (err == nil) != (test.hasClosure && test.hasRestart) {
 			t.Errorf("%+v: the error is %v", test, err)
+		}
+	}
+}
+
+func TestReplacedAuthorityCertifiesOnlyItsListedRestart(t *testing.T) {
+	f := newFixture(1)
+	restart := f.buildRestart(f.getGenesis(), consensus.GetRestartTerm(f.getGenesis()))
+	digest := ledger.ComputeRestartDigest(restart.Header.Restarts[0])
+	for name, test := range map[string]struct {
+		listed ledger.Restarts
+		kept   []ledger.Hash
+	}{"valid": {restart.Header.Restarts, []ledger.Hash{digest}}, "later than the rotation": {restart.Header.Restarts, nil}, "not listed": {nil, []ledger.Hash{{}}}} {
+		directory, _ := provisiontest.RotateAuthority(f.member, test.kept...)
+		f.collection.Restarts = test.listed
+		if _, err := f.committee.VerifyBlockCertificate(directory, restart.Header, restart.Certificate); (err == nil) != (name == "valid") {
+			t.Errorf("%s: the error is %v", name, err)
 		}
 	}
 }

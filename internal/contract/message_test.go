@@ -1,6 +1,7 @@
 package contract
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"encoding/json"
@@ -389,5 +390,29 @@ func TestClosedCollectionRejectsOnlyUndecidedMessages(t *testing.T) {
 		destination.requireVerdict(message, expected)
 		destination.requireBalance(map[wire.MessageVerdict]string{accepted: "5"}[expected])
 		requirePrefix(t, source.submit(1, source.buildDelivery(1, message, expected)), "REASON_COLLECTION_CLOSED")
+	}
+}
+
+func TestAttestationNeedsTheAuthorityKeyOfItsBlock(t *testing.T) {
+	suite, seeds := crypto.NewSuite(), [][]byte{bytes.Repeat([]byte{1}, crypto.SeedSize), bytes.Repeat([]byte{2}, crypto.SeedSize)}
+	for logEpoch := range uint32(2) {
+		source, destination := newChannelEnds(t)
+		company := destination.env.Registry.directory.FindCompany(2)
+		manifest := &wire.Company{Id: 2, Name: company.Name, AuthorityKey: require.Value(crypto.DerivePublicKey(seeds[0]))}
+		manifest.LaterAuthorities = []*wire.Authority{{AuthorityKey: require.Value(crypto.DerivePublicKey(seeds[1]))}}
+		parameters := &wire.Parameters{ConsortiumId: make([]byte, 16), ShardCount: 1, CheckpointBytes: ledger.DefaultCheckpointBytes}
+		*company = *require.Value(ledger.NewDirectory(&wire.Directory{Parameters: parameters, Companies: []*wire.Company{manifest}}, suite)).Companies[0]
+		destination.env.AuthorityEpochs = ledger.AuthorityEpochs{{Company: 2, Epoch: logEpoch}}
+		message := source.sendAmount(5)
+		firstKeys := destination.attest(2, message, undecided).Attestation.FirstReleaseKeys
+		destination.keys[1] = require.Value(crypto.GenerateThresholdKeys(rand.Reader, 1, 1))
+		submitCertified := func(seed []byte) string {
+			delivery := destination.attest(2, message, undecided)
+			delivery.Attestation.FirstReleaseKeys, delivery.Attestation.KeyCertificate = firstKeys, wire.Encode(ledger.CertifyReleaseKey(
+				require.Value(suite.NewSigner(seed)), ledger.ClusterID{Company: 2}, &wire.ClusterKeys{ReleaseKey: destination.keys[1].GroupKey, ShareGeneration: 1}))
+			return destination.submit(2, destination.buildCall(DeliveryFunction, wire.Encode(delivery)))
+		}
+		requirePrefix(t, submitCertified(seeds[1-logEpoch]), "REASON_CONTRACT_FAILED the attestation's key certificate")
+		requirePrefix(t, submitCertified(seeds[logEpoch]), "applied")
 	}
 }

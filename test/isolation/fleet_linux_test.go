@@ -36,7 +36,65 @@ func TestPushedUpdatesUnderLoad(t *testing.T) {
 	}
 	f.pushDuringOutage()
 	load.WaitForReceipts()
-	load.FinishAndCheck()
+	replaced := f.replaceFilter()
+	load.WaitForReceipts()
+	load.FinishAndCheck(replaced)
+	f.removeRivalAndRotateAuthority()
+}
+
+// replaceFilter reuses the old machine's addresses and updater.
+func (f *operatedFleet) replaceFilter() local.Node {
+	node, output := f.FindNode("maker-s0-row0-filter0"), f.getPath("replacement")
+	f.runAs("maker", "company replace-node --reuse-addresses %s --output %s", node.GetIsolatedConfigPath(), output)
+	f.KillNodes(node)
+	harness.ReplaceFile(f.t, node.GetIsolatedConfigPath(), filepath.Join(output, node.Name, "config.json"))
+	require.NoError(f.t, os.RemoveAll(filepath.Join(output, node.Name)))
+	f.StartNodes(node)
+	for _, tier := range tiers {
+		f.expectPush("maker-"+tier, output, 0, "Nodes updated")
+	}
+	f.expectExit("maker-row0", 0, "States in", "fleet states --operator %s --output %s", f.getPath("maker-row0"), output)
+	if printed := f.runAs("maker", "company confirm %s", output); !strings.Contains(printed, "confirmed: 11") {
+		f.t.Errorf("after the replacement, the company directory printed %q", printed)
+	}
+	return node
+}
+
+// removeRivalAndRotateAuthority pushes the two updates of the removal, and then those of the maker's rotation.
+func (f *operatedFleet) removeRivalAndRotateAuthority() {
+	exchange, stepCount := f.getPath("exchange"), 0
+	pushStep := func(company string, tierCount int) {
+		stepCount++
+		updates := f.writeUpdates(company, fmt.Sprint("step", stepCount), "")
+		for _, tier := range tiers[:tierCount] {
+			f.expectPush(company+"-"+tier, updates, 0, "Nodes updated")
+		}
+		f.runAs(company, "company confirm %s", updates)
+	}
+	f.runAs("maker", "company protect --secret-key %s", f.getPath("recovery.key"))
+	removal := "collection change-members --collection maker+rival+supplier --remove rival --exchange " + exchange
+	f.runAs("maker", "%s", removal)
+	f.runAs("supplier", "%s --from maker", removal)
+	for _, company := range []string{"maker", "supplier"} {
+		pushStep(company, 1)
+		pushStep(company, len(tiers))
+	}
+
+	fingerprint := strings.Fields(f.runAs("maker", "company rotate-authority --secret-key %s --exchange %s", f.getPath("recovery.key"), exchange))[0]
+	f.runAs("supplier", "company add-peer --replace-keys --manifest %s/maker.manifest.json --fingerprint %s", exchange, fingerprint)
+	pushStep("supplier", len(tiers))
+	pushStep("maker", len(tiers))
+	for _, tier := range tiers {
+		require.NoError(f.t, os.Rename(f.getPath("maker-"+tier), f.getPath("earlier-"+tier)))
+		f.runAs("maker", "operator issue --inventory %s --tier %s --output %s", f.getPath("inventory.yaml"), tier, f.getPath("maker-"+tier))
+	}
+	for range 2 {
+		f.runAs("maker", "company retire-authority --skip-checks")
+		pushStep("maker", len(tiers))
+	}
+	f.expectExit("maker-orderers", 1, "0 of 4 nodes are ready", "status --operator %s", f.getPath("earlier-orderers"))
+	f.runAs("maker", "client reissue --profile %[1]s --output %[1]s", f.getPath("maker.json"))
+	f.expectExit(local.ClientsMachine, 0, "applied", "put maker+rival+supplier lot/8 released --profile %s --timeout %s", f.getPath("maker.json"), harness.Timeout)
 }
 
 func (f *operatedFleet) approveFormat() {

@@ -5,7 +5,7 @@ func init() {
 		{"Parallel calls: same registry", "internal/contract/precomputed.go", "p.registry != env.Registry", "p.registry == nil"},
 		disable("Parallel calls: same values", "internal/contract/precomputed.go", "!slices.Equal(p.values, values)"),
 		disable("Evaluation: only format 5 queries contracts", "internal/submission/opened.go", "!header.GetRules().QueriesContracts"),
-		disable("Evaluation: a dependency's contracts need its credential", "internal/submission/opened.go", "!o.canInspectDependency(transaction, blockSeconds)"),
+		disable("Evaluation: a dependency's contracts need its credential", "internal/submission/opened.go", "!o.canInspectDependency(transaction, header)"),
 		disable("Discovered keys: only in format 5", "internal/submission/opened.go", "transaction.HasDiscoveredKeys()"),
 		{"Discovered keys: static outcome shards", "internal/contract/discovered_keys.go", "return t.discovery.staticKeys", "return t.Keys"},
 		disable("Discovered keys: a write needs a static one", "internal/contract/discovered_keys.go", "t.IsReadOnly()"),

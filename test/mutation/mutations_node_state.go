@@ -3,7 +3,7 @@ package main
 func init() {
 	const withheld, signature = "internal/deploy/company/withheld_keys.go", "internal/transport/node_signature.go"
 	mutations = append(mutations, []mutation{
-		disable("Node state: the authority's certificate", signature, "certificate.CheckSignatureFrom(authority) != nil"),
+		{"Node state: the authority's certificate", signature, "FindIssuer(company, certificate); err != nil", "FindIssuer(company, certificate); false"},
 		disable("Node state: the node's certificate", signature, "getCertificateIdentity(certificate) != formatIdentity(node)"),
 		disable("Node state: a current certificate", signature, "getCertificateGeneration(certificate) < generation"),
 		disable("Node state: the signature", signature, "certificate.CheckSignature(x509.PureEd25519, message, signature) != nil"),

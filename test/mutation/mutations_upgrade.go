@@ -13,7 +13,7 @@ func init() {
 		disable("Format: only a format change names format 4", "internal/ledger/change.go", "change.GetFormat() > Format3"),
 		disable("Format: a new member has approved it", "internal/deploy/company/addition.go", "!plan.isApproved()"),
 		{"Upgrade: current manifests", "internal/deploy/local/format_change.go", "directory.PublishManifest(exchangeDirectory)", "nil"},
-		disable("Upgrade: a reissue verifies the credential", "internal/submission/credential.go", "c.buildVerifier(directory) == nil"),
+		disable("Upgrade: a reissue verifies the credential", "internal/submission/credential.go", "verifier == nil || epoch != directory.FindCompany(ledger.CompanyID(c.Company)).GetAuthorityEpoch()"),
 		disable("Upgrade: orderers reject profiles of format 1", "internal/deploy/company/revocation.go", "client.IsCertificateRetired"),
 		disable("Upgrade: synced entries of format 1", format1, "syncedSequence > recoveredSequence"),
 	}...)

@@ -72,7 +72,7 @@ func (d *Directory) checkPin(pin []byte) error {
 		return fmt.Errorf("the nodes pin another recovery key than --secret-key; %s", remedy)
 	case len(d.listOtherPins()) > 0:
 		return fmt.Errorf("another recovery key is pinned by %s; %s", d.formatNodeNames(d.listOtherPins()), remedy)
-	case d.state.PinRevision > 0 && len(unconfirmed) > 0:
+	case d.getAuthorityEpoch() == 0 && d.state.PinRevision > 0 && len(unconfirmed) > 0:
 		return fmt.Errorf("no confirmed state shows the pinned recovery key on %s; update those nodes, and confirm their states; %s", d.formatNodeNames(unconfirmed), remedy)
 	}
 	return nil

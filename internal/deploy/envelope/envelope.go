@@ -105,9 +105,12 @@ func Save(directory string, content *Content, authority crypto.Signer, publicKey
 	if err != nil {
 		return err
 	}
-	e.Signature = authority.Sign(e.frameFields())
+	e.Sign(authority)
 	return e.WriteFile(directory)
 }
+
+// Sign sets e.Signature.
+func (e *Envelope) Sign(authority crypto.Signer) { e.Signature = authority.Sign(e.frameFields()) }
 
 // WriteFile writes the file FileName to directory, which it creates.
 func (e *Envelope) WriteFile(directory string) error {

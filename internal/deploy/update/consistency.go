@@ -41,6 +41,23 @@ func checkConsistency(current, changes *wire.NodeConfig, later *ledger.Directory
 	return nil
 }
 
+// checkSharedCollectionsKept is the part of checkConsistency that a thief of the authority key cannot make fail alone.
+// It concerns the collections that a partner in later, which is decoded from encoded, has signed too.
+func checkSharedCollectionsKept(current *wire.NodeConfig, encoded *wire.Directory, later *ledger.Directory) error {
+	for _, signed := range current.Directory.Collections {
+		var descriptor wire.Descriptor
+		if descriptor.UnmarshalVT(signed.GetEncodedDescriptor()) != nil || len(descriptor.Committee) < 2 || later.FindCollection(later.ComputeCollectionID(descriptor.Name)) != nil {
+			continue
+		}
+		extended := proto.CloneOf(encoded)
+		extended.Collections = append(extended.Collections, signed)
+		if _, err := ledger.NewDirectory(extended, later.Suite); err == nil {
+			return explainOldCopy(fmt.Errorf("it lacks the node's descriptor of collection %q", descriptor.Name))
+		}
+	}
+	return nil
+}
+
 func explainOldCopy(cause error) error {
 	return fmt.Errorf("%w, so it was written from an old copy of the company directory; "+
 		"apply it to no node, and restore the latest copy or run \"cordon company recover\"", cause)

@@ -38,7 +38,12 @@ func mergeConfig(current *wire.NodeConfig, content *envelope.Content, approvals 
 	changes = addIssuedKeys(changes, update.IssuedKeys, merged, func(secret *wire.CollectionSecret) bool {
 		return isAgreedKey(secret, directory, approvals)
 	})
-	if err := checkConsistency(current, changes, directory, content.RetentionRevisions); err != nil && !content.IsAfterTheft {
+	if content.IsAfterTheft {
+		err = checkSharedCollectionsKept(current, changes.Directory, directory)
+	} else {
+		err = checkConsistency(current, changes, directory, content.RetentionRevisions)
+	}
+	if err != nil {
 		return nil, err
 	}
 	isEqual := func(a, b *wire.Restart) bool { return proto.Equal(a, b) }
