@@ -97,14 +97,40 @@ func (l *dialLimiter) finishDial(address string, err error) {
 	}
 }
 
-// dialOrderer allows dialTimeout from the end of its wait in processDials.
+// dialOrderer dials all addresses of a moved orderer at once, and returns the first connection.
 func dialOrderer(ctx context.Context, profile *wire.ClientProfile, directory *ledger.Directory, orderer ledger.NodeID) (connection, error) {
-	var address string
-	for _, endpoint := range profile.GetOrderers() {
-		if ledger.NodeID(endpoint.GetNode()) == orderer {
-			address = endpoint.Address
-		}
+	endpoints := slices.DeleteFunc(slices.Clone(profile.GetOrderers()), func(endpoint *wire.Endpoint) bool { return ledger.NodeID(endpoint.GetNode()) != orderer })
+	if len(endpoints) <= 1 {
+		return dialAddress(ctx, profile, directory, orderer, endpoints)
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	connections, errs := make([]connection, len(endpoints)), make([]error, len(endpoints))
+	var group sync.WaitGroup
+	for index := range endpoints {
+		group.Go(func() {
+			if connections[index], errs[index] = dialAddress(ctx, profile, directory, orderer, endpoints[index:index+1]); errs[index] == nil {
+				cancel()
+			}
+		})
+	}
+	group.Wait()
+	if connections = slices.DeleteFunc(connections, func(c connection) bool { return c == nil }); len(connections) == 0 {
+		return nil, errors.Join(errs...)
+	}
+	for _, surplus := range connections[1:] {
+		_ = surplus.Close() // Nothing was sent.
+	}
+	return connections[0], nil
+}
+
+// dialAddress takes at most one endpoint. It allows dialTimeout from the end of its wait in processDials.
+func dialAddress(ctx context.Context, profile *wire.ClientProfile, directory *ledger.Directory, orderer ledger.NodeID, endpoints []*wire.Endpoint) (connection, error) {
+	var address string
+	for _, endpoint := range endpoints {
+		address = endpoint.Address
+	}
+	profile = &wire.ClientProfile{Company: profile.GetCompany(), Tls: profile.GetTls(), Orderers: endpoints}
 	var dialed *transport.ClientConn
 	err := processDials.runDial(ctx, address, func() (err error) {
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)

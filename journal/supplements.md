@@ -32,9 +32,9 @@ Each figure is one run of `BenchmarkUpdateWithFollowers` on three cores of a bus
 - The design announced a counter at the handshake. An orderer's certificate already names its revision, with the CA's signature.
 - The client stores the supplement beside its profile. Comparing and then replacing the profile would leave a race with a renewal, make the gateway reload, and break a v0.4.0 program that shares the file.
 - The certificate says until when its client follows, so no update needs a new one. Widening the scope by the supplement instead would have cut off running clients after each recovery.
-- Only addresses that the company has changed are sent. Sending all would overwrite an address that the holder has edited for a proxy.
 
 ## Wrong guesses
 
 - The first version stopped a profile from following once another had its name. A model-written reading pointed out that several gateways may share a name, and would lose their collections.
 - The design withheld credentials after `company recover`. A revocation changes no revision, so a backup can lack one without needing a recovery. Any copy of the directory now withholds them until `resume-clients`.
+- The first version replaced an orderer's address. A company publishes a move before the machine makes it, so clients left orderers that still worked, as `TestPushedUpdatesUnderLoad` showed. They now dial both addresses.

@@ -82,7 +82,7 @@ func decodePart(issuer *ledger.Directory, domain string, part *wire.SupplementPa
 	return message.UnmarshalVT(part.Content)
 }
 
-// mergeMoves keeps an address that has not changed since the issue, which the profile's holder may have edited.
+// mergeMoves keeps an orderer's earlier addresses too, since the company publishes a move before the machine makes it.
 func (p *Profile) mergeMoves(issuer *ledger.Directory, part *wire.SupplementPart) (hasChanged bool, _ error) {
 	if part == nil {
 		return false, nil
@@ -94,10 +94,9 @@ func (p *Profile) mergeMoves(issuer *ledger.Directory, part *wire.SupplementPart
 	p.Revision, p.stored.Moves = moves.Revision, part
 	hasChanged = p.retireAuthorities(moves.FirstTrustedEpoch)
 	for _, move := range moves.Moves {
-		for _, endpoint := range p.Orderers {
-			if endpoint.GetNode() == move.Endpoint.GetNode() && move.MovedAt >= p.issued.IssuedAt && endpoint.Address != move.Endpoint.GetAddress() {
-				endpoint.Address, hasChanged = move.Endpoint.GetAddress(), true
-			}
+		isKnown := slices.ContainsFunc(p.Orderers, func(endpoint *wire.Endpoint) bool { return proto.Equal(endpoint, move.Endpoint) })
+		if move.MovedAt >= p.issued.IssuedAt && !isKnown {
+			p.Orderers, hasChanged = append(p.Orderers, move.Endpoint), true
 		}
 	}
 	return hasChanged, nil

@@ -146,8 +146,6 @@ func TestProfileLearnsMovedOrderer(t *testing.T) {
 	t.Parallel()
 	c, d := foundCompany(t)
 	file := c.issueProfile(d, provision.ClientSpec{Name: "app", Scopes: []provision.Scope{{Collection: "a"}}})
-	const editedAddress = "192.0.2.1:7400"
-	file.Orderers[0].Address = editedAddress
 	moveOrderer := func(port int) *wire.Supplement {
 		path := filepath.Join(t.TempDir(), "inventory.yaml")
 		c.requireNoError(os.WriteFile(path, fmt.Appendf(nil, "nodes: {a-s0-orderer1: {port: %d}}", port), 0o600))
@@ -160,8 +158,9 @@ func TestProfileLearnsMovedOrderer(t *testing.T) {
 	for _, answer := range []*wire.Supplement{later, earlier} {
 		var err error
 		profile, _, err = profile.Merge(answer)
-		if c.requireNoError(err); profile.Orderers[0].Address != editedAddress || !strings.HasSuffix(profile.Orderers[1].Address, ":7600") || answer.Collections != nil {
-			t.Errorf("the profile has the orderers %v, expected the edited address and the last move", profile.Orderers)
+		c.requireNoError(err)
+		if added := profile.Orderers[len(file.Orderers):]; len(added) != 1 || added[0].Node != file.Orderers[1].Node || !strings.HasSuffix(added[0].Address, ":7600") || answer.Collections != nil {
+			t.Errorf("the profile has the orderers %v, expected its earlier ones and the last move", profile.Orderers)
 		}
 	}
 }
