@@ -16,7 +16,7 @@ const (
 	activityTimeout = time.Second
 	// A timer of probePeriod measures how long an event waits for a core and for the event loop. Unlike the latency of a
 	// message, its lateness includes neither the network nor any delay that a peer chooses.
-	probePeriod = 23 * time.Millisecond
+	probePeriod, latenessSampleCount = 23 * time.Millisecond, 11
 	// A transaction takes about eventsPerTransaction successive events, each of which may wait maxUnloadedLateness on idle cores.
 	eventsPerTransaction, maxUnloadedLateness = 16, time.Millisecond
 	// An overload that persists at minBlocksPerSecond has another cause than the number of blocks.
@@ -45,6 +45,7 @@ type Budget struct {
 	probe        node.Timer
 	probeDueAt   time.Time
 	peakLateness decayingValue
+	latenesses   *timing.MedianWindow
 	// firewallDelay is that of the release at releasedAt. sharedActiveAt is the last activity in a shared collection.
 	firewallDelay              time.Duration
 	releasedAt, sharedActiveAt time.Time
@@ -60,7 +61,7 @@ type Budget struct {
 func NewBudget(env node.Env, parameters ledger.Parameters, self ledger.NodeID) *Budget {
 	b := &Budget{
 		env: env, parameters: parameters, self: self, measurements: requestTable{parameters: parameters},
-		peakLateness: decayingValue{halfLife: time.Second},
+		peakLateness: decayingValue{halfLife: time.Second}, latenesses: timing.NewMedianWindow(latenessSampleCount),
 	}
 	b.probe = env.NewTimer(b.updateInterval)
 	return b
@@ -118,7 +119,10 @@ func (b *Budget) updateInterval() {
 		}
 	}
 	limit := max(time.Duration(activeCount)*time.Second/minBlocksPerSecond, periodsPerInterval*maxPeriod)
-	delay := eventsPerTransaction * (lateness - maxUnloadedLateness)
+	// A node that is stalled for most of the time has punctual samples too, although its jobs and sockets have a backlog.
+	b.latenesses.AddSample(lateness)
+	// The more collections share the load, the longer the interval from which one of their blocks holds several transactions.
+	delay := time.Duration(max(eventsPerTransaction, activeCount/2)) * (max(lateness, b.latenesses.GetMedian()/2) - maxUnloadedLateness)
 	// One late release must not last for a whole increasePeriod.
 	if timing.GetRemaining(increasePeriod*2/3, b.releasedAt, now) > 0 {
 		delay = max(delay, b.firewallDelay)
@@ -147,7 +151,7 @@ func (b *Budget) updateInterval() {
 }
 
 // getRequestedStep follows the slowest orderer that every quorum needs: the (f+1)th, if a disconnected one counts as slowest.
-// It also follows this orderer alone, because the peers' measurements may be queued behind the overload. A single request has no effect.
+// Under a long delay it also follows this orderer alone, because the peers' measurements may be queued. A single request has no effect.
 func (b *Budget) getRequestedStep(now time.Time) step {
 	rank := b.parameters.OrdererFaults + 1
 	for index := range b.parameters.OrdererCount() {
@@ -155,7 +159,11 @@ func (b *Budget) getRequestedStep(now time.Time) step {
 			rank--
 		}
 	}
-	return max(b.controller.step, b.measurements.findStep(rank, (*request).getCurrentStep, now))
+	needed := b.measurements.findStep(rank, (*request).getCurrentStep, now)
+	if getBusyInterval(b.controller.step.getInterval()) < maxPeriod {
+		return needed
+	}
+	return max(needed, b.controller.step)
 }
 
 // HandleLinkDown forgets the measurement of peer, which must not count both as disconnected and as slow.

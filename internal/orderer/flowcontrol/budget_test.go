@@ -162,14 +162,17 @@ func TestRequestFollowsTheSlowestPeerThatEveryQuorumNeeds(t *testing.T) {
 	requireRequest(t, b, 0)
 }
 
-func TestStallsOfOtherTenantsAreNoOverload(t *testing.T) {
+func TestOnlyStallsInMostSamplesAreADelay(t *testing.T) {
 	b, env := newTestBudget()
 	schedule := addSchedules(b, 35, partnerCluster.Company)
 	if runProbe(b, b.schedules, time.Millisecond, 900*time.Millisecond); schedule.GetTimeoutExtension() != maxDelayExtension {
 		t.Errorf("after one stall, the extension is %v, expected %v", schedule.GetTimeoutExtension(), maxDelayExtension)
 	}
-	if runProbe(b, b.schedules, time.Minute, 0, 40*time.Millisecond, 40*time.Millisecond); len(env.requestedSteps) > 0 {
-		t.Errorf("stalls in two of three samples caused the requests %v", env.requestedSteps)
+	if runProbe(b, b.schedules, time.Minute, 0, 0, 40*time.Millisecond); b.controller.step > 0 {
+		t.Errorf("stalls in a third of the samples caused the measurement %v", b.controller.step.getInterval())
+	}
+	if runProbe(b, b.schedules, time.Minute, 0, 20*time.Millisecond, 20*time.Millisecond); b.controller.step.getInterval() != 4*minInterval || len(env.requestedSteps) > 0 {
+		t.Errorf("stalls in two of three samples caused the measurement %v and the requests %v, expected 125 ms and none", b.controller.step.getInterval(), env.requestedSteps)
 	}
 }
 
@@ -178,11 +181,12 @@ func TestShortOverloadCausesShortInterval(t *testing.T) {
 	addSchedules(b, 35, partnerCluster.Company)
 	active := b.schedules
 	addSchedules(b, 1, 3)
-	runProbe(b, active, 250*time.Millisecond, 27*time.Millisecond, 7*time.Millisecond)
+	env.disconnected = []ledger.NodeID{ownCluster.Orderer(1)}
+	runProbe(b, active, 250*time.Millisecond, 12*time.Millisecond, 7*time.Millisecond)
 	requireRequest(t, b, 3*minInterval)
 	runProbe(b, active, 5*decreasePeriod, 0)
-	if actual := env.requestedSteps[partnerCluster.Orderer(0)]; !slices.Equal(actual, []uint32{4, 3, 2, 1, 0}) {
-		t.Errorf("an orderer of the partner got the steps %v, expected 4 to 0", actual)
+	if actual := env.requestedSteps[partnerCluster.Orderer(0)]; !slices.Equal(actual, []uint32{4, 3, 1, 0}) {
+		t.Errorf("an orderer of the partner got the steps %v, expected 4, 3 after a period with late samples, 1 and 0", actual)
 	}
 	if actual := env.requestedSteps[ledger.ClusterID{Company: 3}.Orderer(0)]; actual != nil {
 		t.Errorf("a partner without an active collection got the steps %v", actual)
@@ -194,7 +198,9 @@ func TestIntervalFollowsLatenessAndActiveCollections(t *testing.T) {
 	addSchedules(b, 200, partnerCluster.Company)
 	runProbe(b, b.schedules[:35], 10*time.Second, 17*time.Millisecond)
 	requireRequest(t, b, 250*time.Millisecond)
-	runProbe(b, b.schedules, 3*time.Second, 300*time.Millisecond)
+	runProbe(b, b.schedules, 3*time.Second, 7*time.Millisecond)
+	requireRequest(t, b, 500*time.Millisecond)
+	runProbe(b, b.schedules, 3*time.Second, 100*time.Millisecond)
 	requireRequest(t, b, MaxInterval)
 	runProbe(b, b.schedules[:16], MaxInterval+2*activityTimeout, 300*time.Millisecond)
 	requireRequest(t, b, 16*time.Second/minBlocksPerSecond)
@@ -218,6 +224,7 @@ func TestOnlyAFirewallThatDelaysAllSharedCollectionsCausesARequest(t *testing.T)
 			b, env := newTestBudget()
 			addSchedules(b, test.sharedCount, partnerCluster.Company)
 			b.NewSchedule(100, false)
+			env.disconnected = []ledger.NodeID{ownCluster.Orderer(1)}
 			runProbe(b, b.schedules, probePeriod, 0)
 			for index := range 100 {
 				b.noteRelease(owedBlock{deliveredAt: env.now.Add(-test.latencies[index%len(test.latencies)])}, test.isShared, env.now)

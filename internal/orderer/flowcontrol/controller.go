@@ -10,8 +10,9 @@ const (
 	minInterval = MaxInterval >> (maxIntervalStep / 2)
 
 	// The interval rises after increasePeriod of samples above it, and falls by one step for each decreasePeriod in
-	// which most samples are far below it. A sample counts as at most half of increasePeriod, so one stall changes nothing.
-	increasePeriod, decreasePeriod = 200 * time.Millisecond, 250 * time.Millisecond
+	// which most samples are far below it, or by two if all are. Each change costs a message to every member.
+	// A sample counts as at most half of increasePeriod, so one stall changes nothing.
+	increasePeriod, decreasePeriod = 200 * time.Millisecond, 500 * time.Millisecond
 )
 
 // getInterval returns zero for step zero, and then minInterval times 1, 1.5, 2, 3, 4, 6 and so on.
@@ -59,6 +60,9 @@ func (c *controller) addSample(delay, duration time.Duration) {
 		*c = controller{step: c.lowestStep}
 	} else if c.heldDuration >= decreasePeriod {
 		if c.step > 0 && 2*c.neededDuration < c.heldDuration {
+			c.step--
+		}
+		if c.step > 0 && c.neededDuration == 0 {
 			c.step--
 		}
 		c.heldDuration, c.neededDuration = 0, 0
