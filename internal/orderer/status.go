@@ -194,6 +194,8 @@ func (v *voter) describeWait() string {
 		return "a block of a dependency that the leader's proposal names"
 	case history.delivered.Height < history.committed.Height:
 		return fmt.Sprintf("this cluster's attestations of block %d", history.delivered.Height+1)
+	case v.log.firewall.window.IsFull() && len(v.listCompaniesBlockingQuorum()) == 0:
+		return "" // The leader paces its blocks while the executors are late, and the missing checkpoint is the cause.
 	case v.log.mempool.HasOrderableBatch():
 		wait = "a block from leader " + v.log.directory.FormatNodeName(v.replica.GetLeader())
 	default:
