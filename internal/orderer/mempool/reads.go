@@ -7,6 +7,7 @@ import (
 	"pinegate.example/cordon/internal/consensus"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/timing"
 )
 
 // From format 3, a batch reads each dependency for which it has a minimum. It is orderable only
@@ -32,6 +33,10 @@ type ReadGate interface {
 	// NoteOrderedRead takes such a read when the batch is delivered.
 	NoteOrderedRead(read ledger.DependencyRead)
 }
+
+// While a member requests a block interval, only the leader evaluates a read that is younger than overloadedReadDelay. An overload makes
+// many reads overdue, and each evaluation costs two messages for every orderer of every member. See journal/orderer-writes.md.
+const overloadedReadDelay = time.Second
 
 // readState is what a voter knows about the dependency reads of one batch.
 type readState struct {
@@ -74,8 +79,15 @@ func (p *pool) areReadsOrderable(e *entry, scan *readScan) bool {
 
 // needsAnnouncements is false while the leader is likely to order e soon. That saves the other voters their requests.
 func (p *pool) needsAnnouncements(e *entry, scan *readScan) bool {
-	return scan.leader == p.Self || e.isUrgent || p.env.IsLinkDown(scan.leader) ||
-		scan.hasElapsed(p.getPostponementTimeout(scan.getLeaderTimeout()), e.arrivedAt)
+	if scan.leader == p.Self || p.env.IsLinkDown(scan.leader) {
+		return true
+	}
+	return (e.isUrgent || scan.hasElapsed(p.getPostponementTimeout(scan.getLeaderTimeout()), e.arrivedAt)) && !p.isOverloadDelay(e.arrivedAt)
+}
+
+// isOverloadDelay reports whether an overload explains that a read is still unordered since start.
+func (m *member) isOverloadDelay(start time.Time) bool {
+	return timing.GetRemaining(overloadedReadDelay, start, m.env.Now()) > 0 && m.log.GetBudgetInterval() > 0
 }
 
 // checkReads reports whether the reads of e are executable in a child of scan.tip.
@@ -151,10 +163,10 @@ func (m *Mempool) RetryReads() {
 }
 
 // noteOverdueReads makes the origin of a batch find out whether it waits for a dependency.
-func (o *outbox) noteOverdueReads(summary *ledger.BatchSummary) {
-	tip := o.log.GetCommitted()
+func (o *outbox) noteOverdueReads(sent *sentBatch) {
+	tip, summary := o.log.GetCommitted(), &sent.BatchSummary
 	for _, minimum := range summary.Minimums {
-		if hasReads(summary, tip) && slices.Contains(tip.Dependencies, minimum.Collection) {
+		if hasReads(summary, tip) && !o.isOverloadDelay(sent.sentAt) && slices.Contains(tip.Dependencies, minimum.Collection) {
 			gate := o.log.GetReadGate()
 			gate.NoteOverdueRead(gate.NewRead(minimum.Collection, summary), getLagTimeout(tip))
 		}
