@@ -47,6 +47,18 @@ The model also ran `national-network-45` at 12,000 tx/s, with 70 ms between thre
 | From an interval of 32 ms | 3,917; 1.69 | 114 / 179 | 226 / 451 |
 | By the new rule | 2,777; 1.35 | 69 / 108 | 194 / 301 |
 
+## Announcements under overload
+
+An overload makes many reads overdue. Each of their voters and origins then requested announcements from every orderer of every member, which prolonged the overload. While a member requests a block interval,
+only the leader now evaluates a read in its first second. The price is that a censored or stalled read is noticed up to 1 s later, under overload only.
+
+The model stepped from 60,000 over 130,000 to 200,000 tx/s within 2 s, and stayed there for 3 s. Neither version kept up. Each row is one run.
+
+| | Orderer: requests and announcements/s; writes/s | Private, p50 / p99 ms | Shared cross-shard |
+|---|---|---|---|
+| Before | 3,154; 4,394 | 4,053 / 5,882, and 7% had no receipt 5 s later | 2,539 / 4,715 |
+| After | 926; 2,637 | 1,590 / 2,551 | 569 / 1,825 |
+
 ## Not built
 
 | Option | Estimate | Why not |

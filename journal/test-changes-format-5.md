@@ -14,6 +14,7 @@ Cells are the median read in s, from one deterministic run. The limit is 8.5.
 | Blocks and probes | 7.94 | **8.65** |
 
 The old fault is back with the old limits, as `TestKnownBugDelayedProbesLengthenReadsOfLaggingExecutor`. The program is not fixed. A stream pauses while its probe is unanswered, so the median depends on the phase of the probes, and about a third of the seeds exceed the limit.
+No seed of 16 exceeded the limit once [origins probed later under overload](orderer-writes.md#announcements-under-overload), so the test now asserts the limits, as `TestDelayedProbesDoNotLengthenReadsOfLaggingExecutor`.
 
 **`TestWindowResumesAfterOverload`** became `TestWindowFollowsTheExecutors`. Its case for orderers of v0.4.0 had half the transactions, a backlog age of 500 ms instead of 300, and a limit of 120% of the least time instead of 111%.
 Under the old workload, the old SDK takes 107 to 108% (3 runs), and the new one 112 to 115% (7 runs). That workload is restored. The limit of 111% is back too: an estimated share now grows by an eighth per round trip after its first rejection, which takes 107 to 108% (6 runs).

@@ -78,3 +78,28 @@ func TestTwoMembersUseRelaysOnlyIfBusyOrDistant(t *testing.T) {
 		})
 	}
 }
+
+// No announcement arrives, so the read becomes overdue at its origin and at every voter.
+func TestOnlyLeaderEvaluatesYoungReadUnderOverload(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, newSpeedTopology(1, "a+b+c", "a+b"))
+	all, pair := s.FindCollection("a+b+c"), s.FindCollection("a+b")
+	s.startOnVirtualMachines()
+	s.delayLinks(400*time.Millisecond, func(_, to ledger.NodeID) bool { return to == firstCluster.Executor(0) })
+	intervalCount := s.countMessages(func(_, _ ledger.NodeID, message *wire.Message) bool { return message.GetBlockInterval() != nil })
+	s.runDenseLoad(pair, 2*time.Second)
+	s.requireTrue(*intervalCount > 0, "the load caused no overload")
+	leader := s.getLeader(pair, s.getTip(pair).Term)
+	s.AvoidedOrderers = append(s.AvoidedOrderers, leader)
+	s.isDropped = func(_ ledger.NodeID, message *wire.Message) bool { return message.GetAnnouncements() != nil }
+	requestCount := s.countMessages(func(from, _ ledger.NodeID, message *wire.Message) bool {
+		return from != leader && message.GetAnnouncementRequest() != nil
+	})
+	read := s.submitCopy(2, pair, all)
+	s.runDenseLoad(pair, 850*time.Millisecond)
+	s.requireTrue(*requestCount == 0, "%d requests preceded the read's first second", *requestCount)
+	s.runDenseLoad(pair, time.Second)
+	s.requireTrue(*requestCount > 0, "only the leader has evaluated the read")
+	s.isDropped = nil
+	s.awaitReceipt(read)
+}
