@@ -57,6 +57,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [The timing channel through the firewall](timing-channel.md)
 - [A budget for the release deadlines](release-budget.md). It is **superseded** by the next entry.
 - [A hard limit on the timing channel](release-limit.md)
+- [Choosing the release delay by regret](release-delay.md), which replaces that entry's rules for delays and polls
 - [Waits inside the firewall](small-blocks.md)
 - [Deferring the blocks that no local client awaits](deferred-blocks.md)
 - [An orderer's socket writes at the peak](orderer-writes.md)

@@ -12,6 +12,7 @@ counted the collections that resumed together as 1 bit each. At 35dbc484, over 3
 | Queueing model, 16 collections of 10 blocks/s, an executor down, one release in 50 delayed by 400 ms | 10 | 14.9 | 1.8 |
 
 [The guarantees](../docs/internals/guarantees.md#the-timing-channel) have the new limit and its proof, and [the firewall](../docs/internals/firewall.md#timing) the rules.
+[A later design](release-delay.md) has replaced the rules below for delays and polls.
 
 ## Two designs with a token bucket
 

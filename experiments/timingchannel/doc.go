@@ -9,5 +9,5 @@
 //	go test ./experiments/timingchannel -run '^$' -bench 'Model|Simulated|Policies' -timeout 2h -v
 //	go test ./experiments/timingchannel -run '^$' -bench 'Processes|Flood|Latency' -timeout 2h
 //
-// The results are in journal/timing-channel.md, journal/release-budget.md and journal/release-limit.md.
+// The results are in journal/timing-channel.md, journal/release-budget.md, journal/release-limit.md and journal/release-delay.md.
 package timingchannel

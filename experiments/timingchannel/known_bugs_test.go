@@ -14,7 +14,7 @@ func TestKnownBugFaultyExecutorLeaksThroughReleaseTimes(t *testing.T) {
 	require.SkipIfShort(t)
 	t.Parallel()
 	const maxNoiseBitsPerSecond = 1
-	scenario := Scenario{TickPeriod: filter.TickPeriod, Policy: Budget, FaultyRow: 1, Delay: 40 * time.Millisecond, SymbolCount: 32}
+	scenario := Scenario{TickPeriod: filter.TickPeriod, Policy: Budget, IsExecutorDown: true, Delay: 200 * time.Millisecond, SymbolCount: 128}
 	estimate, _ := runPolicy(t, scenario, environment{[]string{"a"}, 8 * time.Millisecond}, 10*time.Second)
 	var violation error
 	if rate := estimate.GetBitsPerSecond(); rate > maxNoiseBitsPerSecond {

@@ -28,7 +28,8 @@ type Platform struct {
 func NewFactory(scenario Scenario, platform Platform) daemon.MachineFactory {
 	return func(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, store kv.Store) (node.Machine, error) {
 		if isFilter := ledger.NodeID(config.Node).Role() == ledger.RoleFilter; scenario.IsHonest && isFilter {
-			return filter.NewWithPolicy(env, config, directory, scenario.TickPeriod, scenario.Policy.newPolicy(ledger.NodeID(config.Node).Row(), len(directory.Collections)))
+			id := ledger.NodeID(config.Node)
+			return filter.NewWithPolicy(env, config, directory, scenario.TickPeriod, scenario.Policy.newPolicy(id.Row(), filter.ListPartners(directory, id.Cluster().Company)))
 		} else if scenario.IsHonest {
 			return daemon.NewMachine(env, config, directory, store)
 		}
@@ -39,9 +40,9 @@ func NewFactory(scenario Scenario, platform Platform) daemon.MachineFactory {
 		var err error
 		switch {
 		case m.id == Cluster.Filter(scenario.FaultyRow, 0):
-			m.Machine, err = filter.NewWithPolicy(m, config, directory, NoTick, PolicyName("").newPolicy(m.id.Row(), len(directory.Collections)))
+			m.Machine, err = filter.NewWithPolicy(m, config, directory, NoTick, PolicyName("").newPolicy(m.id.Row(), filter.ListPartners(directory, m.id.Cluster().Company)))
 		case m.id.Role() == ledger.RoleFilter:
-			policy := scenario.Policy.newPolicy(m.id.Row(), len(directory.Collections))
+			policy := scenario.Policy.newPolicy(m.id.Row(), filter.ListPartners(directory, m.id.Cluster().Company))
 			if (scenario.Delay > 0 || scenario.TimesBlocks) && m.id.Cluster() == Cluster && m.id.Row() != scenario.FaultyRow {
 				policy = observedPolicy{policy, m.recordRelease, map[int]time.Time{}}
 			}

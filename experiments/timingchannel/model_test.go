@@ -264,10 +264,12 @@ func (m *model) sendCopies(row int, block *modelBlock, symbolDelay time.Duration
 
 func (m *model) initializeFilter(row, index int, policy PolicyName) {
 	f := &m.filters[row][index]
+	var partners [][]ledger.CompanyID
 	for collection := range m.collectionCount {
+		partners = append(partners, []ledger.CompanyID{ledger.CompanyID(collection + 1)})
 		f.streams = append(f.streams, &modelStream{model: m, row: row, index: index, collection: collection})
 	}
-	f.policy = observedPolicy{policy.newPolicy(row, m.collectionCount), func(sent *ledger.Statement, _ time.Duration, _ time.Time, lateness time.Duration) {
+	f.policy = observedPolicy{policy.newPolicy(row, partners), func(sent *ledger.Statement, _ time.Duration, _ time.Time, lateness time.Duration) {
 		if row != m.faultyRow {
 			m.blocks[sent.Collection][sent.Height].symbols[index].Latency += lateness
 		}
@@ -307,7 +309,11 @@ func (m *model) requestTick(f *modelFilter) {
 	m.runOn(&f.modelMachine, tickAt.Sub(now), func() {
 		if tickAt.Equal(f.tickAt) {
 			f.tickAt = time.Time{}
-			f.policy.SendDueReleases(f.listBacklogs(), tickAt, m.getTime())
+			backlogs := f.listBacklogs()
+			f.policy.SendDueReleases(backlogs, tickAt, m.getTime())
+			if f.policy.IsReviewDue(m.getTime()) {
+				f.policy.ReviewDelays(backlogs, m.getTime())
+			}
 			m.requestTick(f)
 		}
 	})
@@ -322,6 +328,10 @@ func (s *modelStream) GetCollectionIndex() int { return s.collection }
 func (s *modelStream) CountReleases() int { return s.acceptedCount - s.sentCount }
 
 func (s *modelStream) GetAcceptanceTime(offset int) time.Time { return s.getRelease(offset).acceptedAt }
+
+func (s *modelStream) HasCrossSection(int) bool { return false }
+
+func (s *modelStream) HoldsWindow() bool { return false }
 
 func (s *modelStream) GetCertification(offset int) deadline.Certification {
 	return deadline.Certification{At: s.getRelease(offset).certifiedAt}

@@ -26,9 +26,9 @@ var Policies = []PolicyName{NextTick, FixedDelay, Budget}
 const immediatePeriod = 100 * time.Microsecond
 
 // newPolicy returns the policy of a filter in row 0 or 1.
-func (name PolicyName) newPolicy(row, collectionCount int) deadline.Policy {
-	scheduler := deadline.NewScheduler(row, 1, collectionCount, deadline.BitsPerSecond)
-	periodic := &periodicPolicy{Policy: scheduler, period: immediatePeriod, missedAt: make([]time.Time, collectionCount)}
+func (name PolicyName) newPolicy(row int, partners [][]ledger.CompanyID) deadline.Policy {
+	scheduler := deadline.NewScheduler(row, 1, partners, deadline.BitsPerSecond)
+	periodic := &periodicPolicy{Policy: scheduler, period: immediatePeriod, missedAt: make([]time.Time, len(partners))}
 	switch name {
 	case Budget:
 		return scheduler
@@ -52,6 +52,8 @@ type periodicPolicy struct {
 }
 
 func (p *periodicPolicy) GetDelay(int) time.Duration { return p.delay }
+
+func (p *periodicPolicy) IsReviewDue(time.Time) bool { return false }
 
 func (p *periodicPolicy) findSendTime(backlog deadline.Backlog) time.Time {
 	earliest := backlog.GetAcceptanceTime(0).Add(p.delay)
@@ -102,7 +104,8 @@ func (p observedPolicy) SendDueReleases(backlogs []deadline.Backlog, dueAt, now 
 	observed := make([]deadline.Backlog, len(backlogs))
 	for offset, backlog := range backlogs {
 		index := backlog.GetCollectionIndex()
-		if _, isLate := p.dueTimes[index]; !isLate && !p.PlanDecision(backlog, now).After(now) {
+		isDue := now.Sub(backlog.GetAcceptanceTime(0)) >= p.GetDelay(index) && !p.PlanDecision(backlog, now).After(now)
+		if _, isLate := p.dueTimes[index]; !isLate && isDue {
 			p.dueTimes[index] = dueAt
 		}
 		observed[offset] = observedBacklog{backlog, func(statement *ledger.Statement) {

@@ -13,9 +13,9 @@ import (
 
 // expectedRelease is a release that an accepted block causes. The filter derives it from the block alone.
 type expectedRelease struct {
-	height       uint64
-	isCheckpoint bool
-	acceptedAt   time.Time
+	height                        uint64
+	isCheckpoint, hasCrossSection bool
+	acceptedAt                    time.Time
 }
 
 // isCoveredBy reports whether statement is that of this release or of a later one.
@@ -30,14 +30,14 @@ func (r *releaseRelay) noteAcceptedBlock(header *ledger.Header, block *stream.Bl
 	if header.Height < r.backlogEnd {
 		return
 	}
-	r.backlogEnd = header.Height + 1
+	r.backlogEnd, r.acceptedLogBytes = header.Height+1, header.LogBytes
 	now := r.ticker.getWallTime()
 	r.updateBacklog(now)
 	if slices.ContainsFunc(block.ShardBatches, r.hasReplies) || slices.ContainsFunc(block.CrossBatches, r.hasReplies) {
-		r.backlog = append(r.backlog, expectedRelease{header.Height, false, now})
+		r.backlog = append(r.backlog, expectedRelease{header.Height, false, len(block.CrossBatches) > 0, now})
 	}
 	if r.directory.IsCheckpoint(header) {
-		r.backlog = append(r.backlog, expectedRelease{header.Height, true, now})
+		r.backlog = append(r.backlog, expectedRelease{header.Height, true, len(block.CrossBatches) > 0, now})
 	}
 	r.requestTick()
 }
@@ -92,6 +92,14 @@ func (r *releaseRelay) CountReleases() int { return len(r.backlog) }
 
 // GetAcceptanceTime implements deadline.Backlog.
 func (r *releaseRelay) GetAcceptanceTime(index int) time.Time { return r.backlog[index].acceptedAt }
+
+// HasCrossSection implements deadline.Backlog.
+func (r *releaseRelay) HasCrossSection(index int) bool { return r.backlog[index].hasCrossSection }
+
+// HoldsWindow implements deadline.Backlog.
+func (r *releaseRelay) HoldsWindow() bool {
+	return r.acceptedLogBytes >= max(r.releasedLogBytes, r.stable.LogBytes)+r.windowLogBytes/2
+}
 
 // GetCertification implements deadline.Backlog.
 func (r *releaseRelay) GetCertification(index int) deadline.Certification {

@@ -11,9 +11,7 @@ const (
 	// BurstDuration is the time whose budget a filter can save. It starts with that much.
 	BurstDuration = 4 * time.Minute
 	// maxAnswerBits is the highest price of one answer.
-	maxAnswerBits = 20
-	// Below lowFillRatio of its capacity, the bucket has a shortage, and above it a surplus.
-	lowFillRatio = 0.3
+	maxAnswerBits = 16
 )
 
 // bucket is a token bucket of bits. Its balance stays between 0 and capacity.
@@ -31,27 +29,22 @@ func (b *bucket) refill(elapsed time.Duration) {
 	b.balance = min(b.balance+b.bitsPerSecond*elapsed.Seconds(), b.capacity)
 }
 
-// getSurplus rises from 0 at lowFillRatio to 1 for a full bucket.
-func (b *bucket) getSurplus() float64 {
-	return max(b.balance/b.capacity-lowFillRatio, 0) / (1 - lowFillRatio)
-}
-
-// getShortage rises from 0 at lowFillRatio to 1 for an empty bucket.
-func (b *bucket) getShortage() float64 { return max(1-b.balance/b.capacity/lowFillRatio, 0) }
-
 // getWaitingTime returns the time until the balance is at least bitCount.
 func (b *bucket) getWaitingTime(bitCount float64) time.Duration {
 	return time.Duration(math.Ceil(max(bitCount-b.balance, 0) / b.bitsPerSecond * float64(time.Second)))
 }
 
-// reveal makes a secret answer public, and pays -log2 of the probability that question gave it.
-// If the balance does not cover every possible price, it returns false whatever the answer is.
+// reveal makes a secret answer public, and pays -log2 of the probability that question gave it. A nil question gives it 1/2.
+// If the balance does not cover the prices of both answers, it returns false whatever the answer is.
 func (b *bucket) reveal(question *predictor, answer bool) bool {
-	if b.balance < maxAnswerBits {
-		return false
+	if question == nil {
+		question = &predictor{}
 	}
 	const minProbability = 1.0 / (1 << maxAnswerBits)
 	probability := min(max(question.predictTrue(), minProbability), 1-minProbability)
+	if b.balance < -math.Log2(min(probability, 1-probability)) {
+		return false
+	}
 	if !answer {
 		probability = 1 - probability
 	}

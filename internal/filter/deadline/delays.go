@@ -3,165 +3,163 @@ package deadline
 import (
 	"math"
 	"time"
-
-	"pinegate.example/cordon/internal/timing"
 )
 
 const (
-	// initialDelay is that of fast machines without a network.
-	initialDelay = 4 * time.Millisecond
-	// With a full bucket, each earned bit subtracts maxDescentPerBit from the logarithm of every delay. That is 2.5 times
-	// what a typical spent bit adds, so the filter spends its surplus, and the balance settles at about 60%.
-	maxDescentPerBit = 0.0125
-	// descentPeriod is the shortest time between two such steps.
-	descentPeriod = 50 * time.Millisecond
+	// initialLevel is 4 ms, the delay of fast machines without a network. Each row further out has levelsPerRow more.
+	initialLevel, levelsPerRow = levelsPerOctave, 7
 
-	// The delays of the last row smooth the certification times of the other rows, whose reviews can thus be shorter.
-	lastRowReviewPeriod, outerRowReviewPeriod = time.Second, 500 * time.Millisecond
-	// With an empty bucket, a period is this many times longer. A faulty neighbor
-	// could otherwise keep it empty by alternating between early and late copies.
-	shortageReviewFactor = 2
-
-	// A release is far too late at farFactor times the shared delay, plus farMargin. It then raises that delay only if,
-	// while it waited, the other collections missed over one deadline for every metPerMissedDeadline that they met.
-	farFactor, farMargin = 1.5, 8 * time.Millisecond
-	metPerMissedDeadline = 8
-
-	// An outlier is a release of one collection that takes over outlierFactor times its delay, as a rare scan does. Reviews would
-	// undo each increase before the next one. From minOutlierCount of them, each within outlierLifetime of the last,
-	// that collection's delay covers them while the bucket is under maxSavingFillRatio full.
-	outlierFactor, minOutlierCount = 4, 3
-	outlierLifetime                = 5 * time.Minute
-	maxSavingFillRatio             = 0.5
+	// With a budget of 5 bit/s, latencyPrice.ratioBits is emptyPrice, plus fillPrice times the bucket's fill ratio, plus surplusPrice
+	// times its sixth power. The misses then cost about half of that, so the balance settles where they cost the budget.
+	emptyPrice, fillPrice, surplusPrice = 0.5, 9, 4
+	// latencyPrice.excessBits is excessPriceRatio times that. It is
+	// at least minExcessPrice, so that no delay covers long stalls whose misses are affordable.
+	excessPriceRatio, minExcessPrice = 0.3, 1.2
+	// A delay rises once a higher level would have saved emptyRaiseRegret bits, plus fillRaiseRegret times the fill ratio.
+	emptyRaiseRegret, fillRaiseRegret = 55, 25
+	// Above maxOvershootFill, the bucket can pay for following a growing latency closely.
+	maxOvershootFill = 0.6
+	// A long delay leaves the executors idle once a window is full. Above ceilingFill the filter therefore polls instead,
+	// from ceilingLevel (256 ms). That rises by ceilingLevelsPerFill below.
+	ceilingFill, ceilingLevel, ceilingLevelsPerFill = 0.7, 7 * levelsPerOctave, 20 * levelsPerOctave
+	// The shards of a lagging company wait for each other's checkpoints, so the ceiling of such a collection is laggingLevels lower.
+	laggingLevels = 4 * levelsPerOctave
+	// Nothing speaks for the initial delays, so they rise at initialRaiseRegret.
+	initialRaiseRegret = 40
+	// One collection has few misses, so its own delay rises at this part of that.
+	ownRaiseRatio = 0.55
+	// Below minAmpleBalance, changes are few and large, and only long delays fall. The reviews then leave bits for the polls.
+	minAmpleBalance = 6 * maxAnswerBits
 )
 
-// delayTable holds the delays of one filter. A collection uses the longer of its own and the shared one.
+// delayTable holds the public delays of one filter. A collection uses the longer of its own and the shared one.
 //
-// Stalls of the machines raise the shared delay, so that a collection with few blocks need not pay to learn about them.
-// A collection that is much slower than the others raises only its own.
+// The shared delay covers the stalls of the machines, so that a collection with few blocks need not pay to learn about them.
 type delayTable struct {
-	shared delay
-	// own is by collection.
-	own                         []delay
-	isLastRow                   bool
-	canLowerShared, canLowerOwn predictor
-	descendedAt                 time.Time
-	// outliers is by collection, and applies while isSaving.
-	outliers []outlierHistory
-	isSaving bool
-	// lastRaisingIndex is the collection that last raised the shared delay by itself, or -1.
-	lastRaisingIndex int
+	estimator estimator
+	isLastRow bool
+	// isInitial is true until a delay has changed.
+	isInitial bool
+	// ceiling limits every delay.
+	shared, ceiling level
+	// own is by collection, and is 0 unless it exceeds shared. A review asks about it only if isReviewed.
+	own        []level
+	isReviewed []bool
+	// isLagging is by collection, and follows Backlog.HoldsWindow.
+	isLagging []bool
+
+	isSharedChanged, isOwnChanged, isOwnAdded predictor
 }
 
-type outlierHistory struct {
-	count   int
-	lastAge time.Duration
-	lastAt  time.Time
-}
-
-// deadlineCounts counts the answers at deadlines.
-type deadlineCounts struct{ metCount, missedCount int }
-
-// lateRelease is the first release that a poll has sent.
-type lateRelease struct {
-	collectionIndex      int
-	acceptedAt, polledAt time.Time
-	// bitCount is the price of the answers about its collection since the last progress.
-	bitCount float64
-	// otherDeadlines are those of the other collections since its collection became late.
-	otherDeadlines deadlineCounts
-}
-
-func newDelayTable(innerRowCount, collectionCount int) delayTable {
-	t := delayTable{own: make([]delay, collectionCount), outliers: make([]outlierHistory, collectionCount), isLastRow: innerRowCount == 0, lastRaisingIndex: -1}
-	t.shared.value = initialDelay + time.Duration(innerRowCount)*Resolution
-	return t
+func newDelayTable(innerRowCount int, groups []groupSet) delayTable {
+	return delayTable{
+		estimator: newEstimator(groups), isLastRow: innerRowCount == 0, isInitial: true, ceiling: ceilingLevel, shared: level(initialLevel + levelsPerRow*innerRowCount),
+		own: make([]level, len(groups)), isReviewed: make([]bool, len(groups)), isLagging: make([]bool, len(groups)),
+		isSharedChanged: expectAnswer(false), isOwnChanged: expectAnswer(false), isOwnAdded: expectAnswer(false),
+	}
 }
 
 func (t *delayTable) getDelay(collectionIndex int) time.Duration {
-	value := max(t.shared.value, t.own[collectionIndex].value)
-	if outliers := &t.outliers[collectionIndex]; t.isSaving && outliers.count >= minOutlierCount {
-		return max(value, outliers.lastAge)
+	ceiling := t.ceiling
+	if t.isLagging[collectionIndex] {
+		ceiling -= laggingLevels
 	}
-	return value
+	return levelDelays[min(max(t.shared, t.own[collectionIndex]), ceiling)]
 }
 
-// lowerForEarnedBits lowers all delays, the faster the fuller the bucket is.
-func (t *delayTable) lowerForEarnedBits(now time.Time, bits *bucket) {
-	elapsed := now.Sub(t.descendedAt)
-	if elapsed < descentPeriod {
-		return
-	}
-	logFactor := -maxDescentPerBit * bits.getSurplus() * bits.bitsPerSecond * elapsed.Seconds()
-	t.shared.value, t.descendedAt = t.shared.computeScaled(logFactor), now
-	t.isSaving = bits.balance < maxSavingFillRatio*bits.capacity
-	for index := range t.own {
-		if outliers := &t.outliers[index]; outliers.count > 0 && now.Sub(outliers.lastAt).Abs() > outlierLifetime {
-			*outliers = outlierHistory{}
-		}
-		if own := &t.own[index]; own.value > minDelay {
-			own.value = own.computeScaled(logFactor)
-		}
-	}
+// noteBacklog selects a collection with releases for the next review, if it is late or has its own delay.
+func (t *delayTable) noteBacklog(collectionIndex int, isLate bool) {
+	t.isReviewed[collectionIndex] = t.isReviewed[collectionIndex] || isLate || t.own[collectionIndex] > 0
 }
 
-// forgetTimes keeps only the values of the delays.
-func (t *delayTable) forgetTimes(now time.Time) {
-	t.shared, t.descendedAt = delay{value: t.shared.value}, now
-	for index, each := range t.own {
-		t.own[index] = delay{value: each.value}
+func computeLatencyPrice(bits *bucket) latencyPrice {
+	fill, scale := bits.balance/bits.capacity, bits.bitsPerSecond/5
+	ratioBits := emptyPrice + fillPrice*fill + surplusPrice*math.Pow(fill, 6)
+	return latencyPrice{scale * ratioBits, scale * max(excessPriceRatio*ratioBits, minExcessPrice)}
+}
+
+func (t *delayTable) getChangeRule(bits *bucket, current level) changeRule {
+	raiseRegret := emptyRaiseRegret + fillRaiseRegret*bits.balance/bits.capacity
+	if t.isInitial {
+		raiseRegret = initialRaiseRegret
+	}
+	isAmple := bits.balance >= minAmpleBalance
+	return changeRule{
+		raiseRegret: float32(raiseRegret), canLower: current > 0 && (isAmple || levelDelays[current] > minLongDelay), lowersInSteps: t.isLastRow && isAmple,
+		overshoots: bits.balance < maxOvershootFill*bits.capacity, needsMargin: !isAmple,
 	}
 }
 
-// notePunctualRelease takes the secret time from a block's acceptance to its certification, and runs the reviews that are due.
-func (t *delayTable) notePunctualRelease(collectionIndex int, age time.Duration, now time.Time, bits *bucket) {
-	period := outerRowReviewPeriod
-	if t.isLastRow {
-		period = lastRowReviewPeriod
+// revealLevel returns secret, unless the bucket runs out. A change costs up to 13 bits more than the answer to isChanged.
+func revealLevel(bits *bucket, isChanged *predictor, current, secret level) level {
+	if bits.balance < minReviewBalance || !bits.reveal(isChanged, secret != current) {
+		return current
 	}
-	if own := &t.own[collectionIndex]; own.value > t.shared.value {
-		own.notePunctualRelease(age, now, period, bits.getShortage())
-		own.lowerIfTooLong(now, t.isLastRow, bits, &t.canLowerOwn)
-		age = 0 // This collection does not rely on the shared delay.
+	sign := level(1)
+	if bits.reveal(nil, secret < current) {
+		sign = -1
 	}
-	t.shared.notePunctualRelease(age, now, period, bits.getShortage())
-	wasLong, previousValue := t.shared.isLong(), t.shared.value
-	if t.shared.lowerIfTooLong(now, t.isLastRow, bits, &t.canLowerShared); wasLong && t.shared.value < previousValue {
-		t.scaleLongOwnDelays(math.Log(float64(t.shared.value) / float64(previousValue)))
+	distance, low, high := sign*(secret-current), level(1), level(9)
+	for high <= maxLevel && bits.reveal(nil, distance >= high) {
+		low, high = high, 2*high-1
+	}
+	for high-low > 1 {
+		if middle := (low + high) / 2; bits.reveal(nil, distance >= middle) {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	return current + sign*low
+}
+
+// reviewLevels ends the estimator's period, and pays to make its choices public.
+func (t *delayTable) reviewLevels(bits *bucket, now time.Time) {
+	e := &t.estimator
+	t.ceiling = ceilingLevel + level(ceilingLevelsPerFill*max(ceilingFill-bits.balance/bits.capacity, 0))
+	e.endPeriod(t.shared, t.own, computeLatencyPrice(bits), now)
+	if next := revealLevel(bits, &t.isSharedChanged, t.shared, e.chooseSharedLevel(t.shared, t.getChangeRule(bits, t.shared))); next != t.shared {
+		t.setSharedLevel(next)
+	}
+	for index, own := range t.own {
+		if !t.isReviewed[index] {
+			continue
+		}
+		c, current, question := &e.collections[index], max(own, t.shared), &t.isOwnChanged
+		if t.isReviewed[index] = false; own == 0 {
+			question = &t.isOwnAdded
+		}
+		rule := t.getChangeRule(bits, own)
+		rule.raiseRegret *= ownRaiseRatio
+		if next := revealLevel(bits, question, current, max(c.chooseLevel(current, rule), t.shared)); next != current {
+			c.noteChange(next - current)
+			t.isInitial = false
+			if t.own[index] = next; next == t.shared {
+				t.own[index] = 0
+			}
+		}
 	}
 }
 
-// scaleLongOwnDelays applies the end of an overload to the collections that have too few blocks for their own reviews.
-func (t *delayTable) scaleLongOwnDelays(logFactor float64) {
-	for index := range t.own {
-		if own := &t.own[index]; own.isLong() {
-			own.value = own.computeScaled(logFactor)
-		}
-	}
+func (t *delayTable) forgetLevels() {
+	clear(t.own)
+	t.setSharedLevel(0)
 }
 
-// noteLateRelease raises the shared delay, the collection's own, or both. An outage raises neither.
-func (t *delayTable) noteLateRelease(late lateRelease, shortage float64) {
-	age, own := late.polledAt.Sub(late.acceptedAt), &t.own[late.collectionIndex]
-	if age > max(minOutageAge, 2*t.getDelay(late.collectionIndex)) {
-		return
+func (t *delayTable) setSharedLevel(next level) {
+	for index := range t.estimator.groups {
+		t.estimator.groups[index].noteChange(next - t.shared)
 	}
-	isWidespread := late.otherDeadlines.missedCount*metPerMissedDeadline > late.otherDeadlines.metCount
-	isFarTooLate := float64(age-farMargin) > farFactor*float64(t.shared.value)
-	if outliers := &t.outliers[late.collectionIndex]; !isWidespread && late.acceptedAt.After(outliers.lastAt) &&
-		age > outlierFactor*max(own.value, t.shared.value)+farMargin && age <= timing.MaxUsualReleaseDelay {
-		*outliers = outlierHistory{outliers.count + 1, max(age, outliers.lastAge*3/4), late.polledAt}
-	}
-	// A collection that slows down gradually is never far too late, so none raises the shared delay twice in a row by itself.
-	if isWidespread || own.value <= t.shared.value && !isFarTooLate && late.collectionIndex != t.lastRaisingIndex {
-		if !isWidespread {
-			t.lastRaisingIndex = late.collectionIndex
-		}
-		t.shared.noteLateRelease(late.acceptedAt, late.polledAt, late.bitCount, shortage)
-		if own.value <= t.shared.value {
-			return
+	// What the collections have shown during an overload says nothing about them.
+	isOverload := levelDelays[t.shared] > minLongDelay
+	for index, own := range t.own {
+		if regrets := t.estimator.collections[index].regrets[:]; isOverload {
+			t.own[index] = 0
+			clear(regrets)
+		} else if own <= next {
+			t.own[index] = 0
+			clear(regrets[:next+1])
 		}
 	}
-	own.value = max(own.value, t.shared.value)
-	own.noteLateRelease(late.acceptedAt, late.polledAt, late.bitCount, shortage)
+	t.shared, t.isInitial = next, false
 }

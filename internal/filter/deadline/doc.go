@@ -1,12 +1,15 @@
 // Package deadline decides when a filter sends each certified release outward, within a hard limit on the information
-// in those times. docs/internals/guarantees.md has the proof, and journal/release-limit.md the alternatives.
+// in those times. docs/internals/guarantees.md has the proof, and journal/release-delay.md the alternatives.
 //
 //	policy.go     the interfaces between the filter and a policy
-//	scheduler.go  the policy of the product: which questions it asks about the inner side, and when
+//	scheduler.go  the policy of the product: the questions at deadlines, and the times of reviews
+//	polls.go      the questions about late collections
+//	delays.go     the public delays, and the questions that change them
+//	estimator.go  which certification times count for which delay; secret
+//	regret.go     which delay those times justify; secret
+//	groups.go     which collections one partner can slow down
 //	bucket.go     the token bucket that pays for every answer
 //	predictor.go  the probabilities that set the price of an answer
-//	delay.go      the time from a block's acceptance to its deadline
-//	delays.go     which collections share a delay
 //	fetch.go      the deadlines of requested bodies
 //	grid.go       the times at which a decision may be made
 //
@@ -16,6 +19,6 @@
 //
 //   - A secret is read only to compute the answer argument of bucket.reveal. Every other value, including
 //     the time of each decision, is a function of public inputs and of the earlier results of reveal.
-//   - A false result of reveal is always safe: it sends nothing, and shortens no delay.
-//   - No release waits for a release of another collection. Collections share only the bucket, the predictors and one delay.
+//   - A false result of reveal is always safe: it sends no release that is not certified.
+//   - A punctual release waits for no other collection. No one partner's collections delay a late one, or raise the shared delay.
 package deadline

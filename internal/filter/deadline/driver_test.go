@@ -30,6 +30,10 @@ func (b *testBacklog) CountReleases() int { return len(b.releases) }
 
 func (b *testBacklog) GetAcceptanceTime(index int) time.Time { return b.releases[index].acceptedAt }
 
+func (b *testBacklog) HasCrossSection(int) bool { return false }
+
+func (b *testBacklog) HoldsWindow() bool { return false }
+
 func (b *testBacklog) GetCertification(index int) Certification {
 	release := b.releases[index]
 	if certifiedAt := release.acceptedAt.Add(release.latency); !certifiedAt.After(b.driver.now) {
@@ -59,9 +63,18 @@ type driver struct {
 
 const testBitsPerSecond = BitsPerSecond / 2
 
+// newTestScheduler gives collection 0 no partner, and each other collection its own.
+func newTestScheduler(row, collectionCount int) *Scheduler {
+	partners := make([][]ledger.CompanyID, collectionCount)
+	for index := 1; index < collectionCount; index++ {
+		partners[index] = []ledger.CompanyID{ledger.CompanyID(1 + (index-1)%44)}
+	}
+	return NewScheduler(row, 1, partners, BitsPerSecond)
+}
+
 func newDriver(collectionCount int) *driver {
 	d := &driver{
-		Scheduler: NewScheduler(1, 1, collectionCount, BitsPerSecond), now: time.Unix(1e9, 0),
+		Scheduler: newTestScheduler(1, collectionCount), now: time.Unix(1e9, 0),
 		interval: blockInterval, onSend: func(int, time.Duration, bool) {},
 	}
 	for index := range collectionCount {
@@ -80,9 +93,20 @@ func (d *driver) listDueBacklogs() (due []Backlog) {
 	return due
 }
 
+func (d *driver) listBacklogs() (backlogs []Backlog) {
+	for _, backlog := range d.backlogs {
+		if len(backlog.releases) > 0 {
+			backlogs = append(backlogs, backlog)
+		}
+	}
+	return backlogs
+}
+
 func (d *driver) runTick() {
-	if due := d.listDueBacklogs(); len(due) > 0 {
-		d.SendDueReleases(due, d.now, d.now)
+	if len(d.listDueBacklogs()) > 0 {
+		backlogs := d.listBacklogs()
+		d.SendDueReleases(backlogs, d.now, d.now)
+		d.ReviewDelays(backlogs, d.now)
 	}
 	d.now = d.now.Add(Resolution)
 }

@@ -14,6 +14,10 @@ const (
 	fetchTimeout = 600 * time.Millisecond
 	// Any outer neighbor can cause requests, so they may spend only this part of the budget and of the bucket.
 	fetchBudgetFraction = 0.2
+	// minFetchBalance leaves the last bits of the bucket to the releases.
+	minFetchBalance = 3 * maxAnswerBits
+	// Once they have less than fetchShortageRatio of that part left, their first deadline is up to fetchTimeout later.
+	fetchShortageRatio = 0.3
 )
 
 // Fetch is the public state of a request for bodies. Each deadline that finds it incomplete doubles its duration.
@@ -43,7 +47,7 @@ func newFetchScheduler(innerRowCount int, bitsPerSecond float64) fetchScheduler 
 func (s *Scheduler) StartFetch(now time.Time) Fetch {
 	s.advanceClock(now)
 	// A longer delay makes the answer predictable, and so cheap.
-	extraDelay := time.Duration(s.fetches.allowance.getShortage() * float64(fetchTimeout))
+	extraDelay := time.Duration(max(1-s.fetches.allowance.balance/s.fetches.allowance.capacity/fetchShortageRatio, 0) * float64(fetchTimeout))
 	return Fetch{StartedAt: now, DueAt: now.Add(s.fetches.minDelay + extraDelay)}
 }
 
@@ -51,7 +55,7 @@ func (s *Scheduler) StartFetch(now time.Time) Fetch {
 func (s *Scheduler) DecideFetch(fetch *Fetch, hasBodies []bool, now time.Time) (keptCount int, isFinished bool) {
 	s.advanceClock(now)
 	f := &s.fetches
-	if wait := max(s.bucket.getWaitingTime(minPollBalance), f.allowance.getWaitingTime(0)); wait > 0 {
+	if wait := max(s.bucket.getWaitingTime(minFetchBalance), f.allowance.getWaitingTime(0)); wait > 0 {
 		fetch.DueAt = now.Add(wait)
 		return 0, false
 	}

@@ -39,8 +39,8 @@ func (g grid) findDeadline(acceptedAt time.Time, delay time.Duration) time.Time 
 	return g.roundUp(acceptedAt.Add(delay), choosePeriod(delay/roundingDivisor))
 }
 
-// findNextPoll returns the time of the poll that follows one at polledAt.
-func (g grid) findNextPoll(acceptedAt, polledAt time.Time) time.Time {
-	period := choosePeriod(min(polledAt.Sub(acceptedAt)/pollDivisor, maxPollPeriod))
+// findNextPoll returns the time of the poll that follows one at polledAt, when the oldest release had the given age.
+func (g grid) findNextPoll(age time.Duration, polledAt time.Time) time.Time {
+	period := choosePeriod(min(age/pollDivisor, maxPollPeriod))
 	return g.roundUp(polledAt.Add(period/2+1), period)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -51,7 +52,11 @@ func TestEveryChoiceOfTheInnerSideIsPaidFor(t *testing.T) {
 	}{
 		"one collection":  {[]block{{0, 0}, {0, 0}, {0, 2 * ms}, {0, 2 * ms}}, shortOptions, 4 * ms, 12 * ms, 1200},
 		"two collections": {[]block{{0, 0}, {1, 0}, {0, 2 * ms}, {1, 4 * ms}}, shortOptions, 4 * ms, 12 * ms, 1200},
-		"empty bucket":    {[]block{{0, 0}, {1, 0}, {0, 2 * ms}, {1, 4 * ms}}, shortOptions, 4 * ms, 12 * ms, minPollBalance + 2},
+		"one stall": {
+			[]block{{0, 0}, {1, 0}, {0, 4 * ms}, {1, 4 * ms}},
+			[]testRelease{{latency: 0}, {latency: 5 * ms}, {latency: 7 * ms}, {latency: 9 * ms}, {latency: 11 * ms}, {latency: never}}, 4 * ms, 14 * ms, 1200,
+		},
+		"empty bucket": {[]block{{0, 0}, {1, 0}, {0, 2 * ms}, {1, 4 * ms}}, shortOptions, 4 * ms, 12 * ms, maxAnswerBits + 2},
 		"reviews": {
 			[]block{{0, 0}, {1, 1100 * ms}, {0, 1300 * ms}, {1, 1500 * ms}},
 			[]testRelease{{latency: 0}, {latency: 20 * ms}, {latency: 45 * ms}, {latency: 40 * ms}, {latency: 60 * ms}}, 100 * ms, 1610 * ms, 400,
@@ -64,9 +69,12 @@ func TestEveryChoiceOfTheInnerSideIsPaidFor(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			requireKraftInequality(t, len(scenario.blocks), len(scenario.options), func(secrets []int) (string, float64) {
 				d, history := newDriver(2), strings.Builder{}
-				d.delays.shared.value, d.bucket.balance = scenario.delay, scenario.balance
-				if scenario.delay > initialDelay { // Every release is punctual, so those answers should cost nothing.
-					d.questions.isPunctual = predictor{lastAnswer: true, runLength: 1000}
+				d.delays.shared, d.bucket.balance = findLevel(scenario.delay), scenario.balance
+				if scenario.delay > levelDelays[initialLevel] { // Every release is punctual, so those answers should cost nothing.
+					d.isPunctual[0][0] = predictor{lastAnswer: true, runLength: 1000}
+				}
+				if slices.ContainsFunc(scenario.options, func(each testRelease) bool { return each.lacksBody }) {
+					d.stallPolls.hasBody = predictor{} // An unpaid answer shows only if both are probable.
 				}
 				d.onSend = func(index int, age time.Duration, hasBody bool) { fmt.Fprintln(&history, index, age, hasBody) }
 				for elapsed := time.Duration(0); elapsed < scenario.duration; elapsed += Resolution {
@@ -82,6 +90,20 @@ func TestEveryChoiceOfTheInnerSideIsPaidFor(t *testing.T) {
 				fmt.Fprintln(&history, d.GetDelay(0), d.GetDelay(1))
 				return history.String(), d.bucket.spentBits
 			})
+		})
+	}
+}
+
+func TestEveryChoiceOfADelayIsPaidFor(t *testing.T) {
+	for _, balance := range []float64{minReviewBalance, 1200} {
+		requireKraftInequality(t, 1, maxLevel+1, func(secrets []int) (string, float64) {
+			b := newBucket(testBitsPerSecond)
+			b.balance = balance
+			revealed := revealLevel(&b, &predictor{}, maxLevel/2, level(secrets[0]))
+			if revealed != level(secrets[0]) {
+				t.Errorf("with %v bits, level %d is revealed as %d", balance, secrets[0], revealed)
+			}
+			return fmt.Sprint(revealed), b.spentBits
 		})
 	}
 }
@@ -150,9 +172,9 @@ func (s sender) measureRate(warmUp time.Duration) (bitsPerSecond, totalBits floa
 			warmUpBits = totalBits
 		}
 		d.acceptBlocks(useLatency(s.maxLatency))
-		for _, due := range d.listDueBacklogs() {
+		for _, due := range slices.SortedFunc(slices.Values(d.listDueBacklogs()), compareAcceptance) {
 			backlog, probability := due.(*testBacklog), s.missProbability
-			if !d.polls[backlog.index].dueAt.IsZero() {
+			if !d.pollTimes[backlog.index].IsZero() {
 				probability = 0.5
 			}
 			if elapsed%(activeDuration+s.pauseDuration) >= activeDuration || !backlog.GetCertification(0).At.IsZero() {
@@ -168,6 +190,7 @@ func (s sender) measureRate(warmUp time.Duration) (bitsPerSecond, totalBits floa
 				totalBits -= math.Log2(map[bool]float64{true: probability, false: 1 - probability}[isWithheld])
 			}
 		}
+		d.ReviewDelays(d.listBacklogs(), d.now)
 		d.now = d.now.Add(Resolution)
 	}
 	return (totalBits - warmUpBits) / duration.Seconds(), totalBits

@@ -23,7 +23,7 @@ var blockIntervals = [...]time.Duration{blockInterval, time.Second, 4 * time.Sec
 func newTwoRows(seed uint64, windowSize int) *twoRows {
 	const collectionCount = 7 * len(blockIntervals)
 	r := &twoRows{outer: newDriver(collectionCount), inner: newDriver(collectionCount), random: rand.New(rand.NewPCG(seed, 1)), windowSize: windowSize}
-	r.outer.Scheduler = NewScheduler(0, 1, collectionCount, BitsPerSecond)
+	r.outer.Scheduler = newTestScheduler(0, collectionCount)
 	r.outer.onSend = func(_ int, age time.Duration, _ bool) { r.sentAges = append(r.sentAges, age) }
 	r.inner.onSend = func(index int, age time.Duration, _ bool) {
 		releases := r.outer.backlogs[index].releases
@@ -98,8 +98,9 @@ func TestBothRowsRecoverFromOverloadThatDrainsTheirBuckets(t *testing.T) {
 
 // A client that waits for its reply causes no further block, and so no further deadline.
 func TestLongDelayFallsBeforeTheFirstDeadline(t *testing.T) {
+	maxDelay := levelDelays[maxLevel]
 	d, sentAge := newDriver(1), never
-	d.delays.shared.value, d.bucket.balance = maxDelay, 2*minPollBalance
+	d.delays.shared, d.bucket.balance = maxLevel, 120
 	d.backlogs[0].releases = []testRelease{{acceptedAt: d.now, latency: usualLatency}}
 	d.onSend = func(_ int, age time.Duration, _ bool) { sentAge = age }
 	if d.runTicksFor(maxDelay + time.Second); sentAge > 2*time.Second {

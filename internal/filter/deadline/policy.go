@@ -21,6 +21,10 @@ type Backlog interface {
 	CountReleases() int
 	// GetAcceptanceTime returns when the filter accepted the block of a release. It never decreases with index.
 	GetAcceptanceTime(index int) time.Time
+	// HasCrossSection reports whether the block of a release has one, and so may wait for other shards.
+	HasCrossSection(index int) bool
+	// HoldsWindow reports whether further blocks will soon have to wait for the checkpoints in the backlog.
+	HoldsWindow() bool
 	// GetCertification is the only method with a secret result.
 	GetCertification(index int) Certification
 	// SendRelease removes the first release, which must be certified. Unless keepsBody, the filter discards its body.
@@ -32,8 +36,12 @@ type Backlog interface {
 type Policy interface {
 	// PlanDecision returns the time of the next tick that backlog needs. backlog is not empty.
 	PlanDecision(backlog Backlog, now time.Time) time.Time
-	// SendDueReleases runs at now, in the tick that was requested for dueAt. It may modify the slice backlogs, of which none is empty.
+	// SendDueReleases runs at now, in the tick that was requested for dueAt. backlogs holds all that are not empty.
 	SendDueReleases(backlogs []Backlog, dueAt, now time.Time)
+	// IsReviewDue reports whether ReviewDelays should follow a tick with backlogs.
+	IsReviewDue(now time.Time) bool
+	// ReviewDelays may change every delay. Its running time depends on secrets, so it must not precede the socket writes of a tick.
+	ReviewDelays(backlogs []Backlog, now time.Time)
 	// GetDelay returns the time from the acceptance of a block of the collection to its deadline.
 	GetDelay(collectionIndex int) time.Duration
 	// GetAccount returns the price of all answers so far, and the bits that are available at now. It changes no state.

@@ -3,17 +3,17 @@ package deadline
 import "math/bits"
 
 const (
-	// runClassCount covers runs of up to 2^runClassCount equal answers.
-	runClassCount = 24
+	// The classes of runs have 1, 2 to 3, 4 to 15, 16 to 63, and more equal answers.
+	runClassCount = 5
 	// A class halves its counts once both exceed maxAnswerCount, so that it follows a change of the load.
-	maxAnswerCount = 8
+	maxAnswerCount = 24
 )
 
 // predictor estimates the next answer to one kind of question from the earlier ones. Its accuracy affects
 // only the price of the answers, and never the limit. The zero value is ready for use.
 //
 // Answers come in runs: thousands of releases are punctual, and then a stall makes those of all collections late.
-// It therefore learns, for each answer and each power of two, how often a run of that length ends.
+// It therefore learns, for each answer and each class of lengths, how often such a run ends.
 // A stall of n collections then costs about log2(n) bits more than a stall of one.
 type predictor struct {
 	lastAnswer bool
@@ -21,10 +21,17 @@ type predictor struct {
 	classes    [2][runClassCount]runClass
 }
 
+var typicalRunLengths = [runClassCount]float64{1, 2, 6, 32, 256}
+
 type runClass struct{ continuedCount, endedCount float64 }
 
+// expectAnswer returns a predictor for a question that rarely has the other answer.
+func expectAnswer(answer bool) predictor { return predictor{lastAnswer: answer, runLength: 64} }
+
 func (p *predictor) findClass() (class *runClass, index int) {
-	index = min(bits.Len(p.runLength), runClassCount-1)
+	if p.runLength > 1 {
+		index = min((bits.Len(p.runLength)+1)/2, runClassCount-1)
+	}
 	if p.lastAnswer {
 		return &p.classes[1][index], index
 	}
@@ -34,8 +41,8 @@ func (p *predictor) findClass() (class *runClass, index int) {
 // predictTrue returns the probability that the next answer is true.
 func (p *predictor) predictTrue() float64 {
 	class, index := p.findClass()
-	// Without counts, a run of n answers ends with a probability of about 1/4n.
-	endProbability := (class.endedCount + 0.5) / (class.endedCount + class.continuedCount + float64(uint(1)<<index))
+	// Without counts, a run of n answers ends with a probability of about 1/2n.
+	endProbability := (class.endedCount + 0.5) / (class.endedCount + class.continuedCount + typicalRunLengths[index])
 	if p.lastAnswer {
 		return 1 - endProbability
 	}

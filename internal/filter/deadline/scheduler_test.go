@@ -91,7 +91,7 @@ func TestIdleTimeRemovesDelay(t *testing.T) {
 	d := newDriver(1)
 	d.runFor(time.Minute, useLatency(100*time.Millisecond))
 	d.runTicksFor(10 * time.Minute)
-	if age := d.runFor(blockInterval, useLatency(0))[0]; age > minDelay {
+	if age := d.runFor(blockInterval, useLatency(0))[0]; age > Resolution {
 		t.Errorf("after ten idle minutes, a release waits for %v", age)
 	}
 }
@@ -143,7 +143,7 @@ func TestLateReleaseHasFewPermittedTimes(t *testing.T) {
 	sendAges := map[time.Duration]bool{}
 	for latency := 20 * time.Millisecond; latency < time.Second; latency += 3 * time.Millisecond {
 		d := newDriver(1)
-		d.delays.shared.value, d.backlogs[0].releases = 16*time.Millisecond, []testRelease{{acceptedAt: d.now, latency: latency}}
+		d.delays.shared, d.backlogs[0].releases = findLevel(16*time.Millisecond), []testRelease{{acceptedAt: d.now, latency: latency}}
 		d.onSend = func(_ int, age time.Duration, _ bool) {
 			if sendAges[age] = true; age > latency*3/2 {
 				t.Errorf("a release that is certified after %v leaves after %v", latency, age)
@@ -159,13 +159,14 @@ func TestLateReleaseHasFewPermittedTimes(t *testing.T) {
 func TestReleaseLeavesAlthoughEveryTickIsLate(t *testing.T) {
 	for _, lateness := range []time.Duration{Resolution, 3900 * time.Microsecond, 11 * time.Millisecond} {
 		d := newDriver(1)
-		backlog, limit := d.backlogs[0], d.now.Add(initialDelay+2*lateness+recoveryTime+Resolution)
+		backlog, limit := d.backlogs[0], d.now.Add(levelDelays[initialLevel]+2*lateness+recoveryTime+Resolution)
 		for backlog.releases = []testRelease{{acceptedAt: d.now}}; len(backlog.releases) > 0; {
 			dueAt := d.PlanDecision(backlog, d.now)
 			if d.now = dueAt.Add(lateness); d.now.After(limit) {
 				t.Fatalf("lateness %v: the release still waits after %v", lateness, d.now.Sub(backlog.releases[0].acceptedAt))
 			}
 			d.SendDueReleases([]Backlog{backlog}, dueAt, d.now)
+			d.ReviewDelays([]Backlog{backlog}, d.now)
 		}
 	}
 }
@@ -175,7 +176,7 @@ func TestCorrectedClockLeavesNoLongPause(t *testing.T) {
 	for _, step := range []time.Duration{time.Second, time.Hour} {
 		d := newDriver(1)
 		d.SendDueReleases(nil, d.now, d.now.Add(step))
-		if age := d.runFor(2*blockInterval, useLatency(0))[0]; age > initialDelay {
+		if age := d.runFor(2*blockInterval, useLatency(0))[0]; age > levelDelays[initialLevel] {
 			t.Errorf("step %v: a release waits for %v after the clock was corrected", step, age)
 		}
 	}
@@ -211,6 +212,37 @@ func TestRareSlowBlocksDelayNoOtherCollections(t *testing.T) {
 		d.runFor(2*time.Minute, getLatency)
 		if age := slices.Max(d.runFor(2*time.Minute, getLatency)[slowCount:]); age > 4*usualLatency {
 			t.Errorf("beside %d collections with slow blocks, a release waits for %v, and the bucket has %.0f bits", slowCount, age, d.bucket.balance)
+		}
+	}
+}
+
+// Sending each collection's releases as soon as they are certified would cost several bits for each collection.
+func TestOneStallCostsAboutOneEvent(t *testing.T) {
+	const stallCount, maxBits = 20, 45
+	for _, collectionCount := range []int{1, 21, 450} {
+		d, random := newSettledDriver(collectionCount), rand.New(rand.NewPCG(1, 1))
+		startBits := d.bucket.spentBits
+		for range stallCount {
+			duration := time.Duration(100+random.IntN(400)) * time.Millisecond
+			stallEnd := d.now.Add(duration)
+			d.runFor(10*time.Second, func(int) time.Duration {
+				return max(stallEnd.Sub(d.now)+time.Duration(random.Int64N(int64(usualLatency))), usualLatency)
+			})
+		}
+		if bitCount := (d.bucket.spentBits - startBits) / stallCount; bitCount > maxBits || d.GetDelay(0) > 2*usualLatency {
+			t.Errorf("%d collections: a stall costs %.0f bits, expected at most %d, and the delay is %v", collectionCount, bitCount, maxBits, d.GetDelay(0))
+		}
+	}
+}
+
+func TestPollsDoNotWaitForAnAlmostEmptyBucket(t *testing.T) {
+	const outageTime = 2 * time.Second
+	for _, collectionCount := range []int{1, 21, 450} {
+		d := newSettledDriver(collectionCount)
+		d.bucket.balance = 55
+		age := slices.Max(d.runFor(outageTime+5*time.Second, d.stallFor(outageTime, collectionCount, usualLatency)))
+		if age > outageTime+2*maxPollPeriod {
+			t.Errorf("%d collections: after an outage of %v, a release waits for %v", collectionCount, outageTime, age)
 		}
 	}
 }

@@ -35,4 +35,4 @@ One simulator run of each, with one collection at 500 tx/s for 10 s, and a sende
 It was not adopted. Every transaction would take at least 176 ms, in an idle cluster too, and the channel opens again whenever an honest executor is down or later than that, as under any overload.
 So the leak of a healthy cluster is a choice for latency, and only that of a degraded one is unavoidable.
 
-**Tests.** `TestFixedDelayClosesChannelOnlyWhileHonestExecutorsArePrompt` asserts this boundary. `TestKnownBugFaultyExecutorLeaksThroughReleaseTimes` shows the product's leak, and `TestDeadlinesCutTimingChannel` bounds it.
+**Tests.** `TestFixedDelayClosesChannelOnlyWhileHonestExecutorsArePrompt` asserts this boundary. `TestKnownBugFaultyExecutorLeaksThroughReleaseTimes` shows the product's leak with an executor down, since [the present delays](../../release-delay.md) cover the first sender above, and `TestDeadlinesCutTimingChannel` bounds it.

@@ -1,0 +1,75 @@
+package deadline
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/ledger"
+)
+
+// newRivalsDriver returns a supplier's filter. Collection 0 is shared with the observer. The other
+// rivalCount collections all include its rival, and all but one of them a further company.
+func newRivalsDriver(rivalCount int) *driver {
+	const observer, rival = 1, 2
+	d, partners := newDriver(1+rivalCount), [][]ledger.CompanyID{{observer}, {rival}}
+	for index := 1; index < rivalCount; index++ {
+		partners = append(partners, []ledger.CompanyID{rival, ledger.CompanyID(rival + index)})
+	}
+	d.Scheduler = NewScheduler(1, 1, partners, BitsPerSecond)
+	d.runFor(20*time.Second, useLatency(usualLatency))
+	return d
+}
+
+func TestRivalsSlowCollectionsRaiseNoOtherDelay(t *testing.T) {
+	for _, rivalCount := range []int{2, 5, 12} {
+		for name, getLatency := range map[string]func(elapsed time.Duration) time.Duration{
+			"step":   func(time.Duration) time.Duration { return 200 * time.Millisecond },
+			"slight": func(time.Duration) time.Duration { return 2 * usualLatency },
+			"ramp":   func(elapsed time.Duration) time.Duration { return usualLatency + elapsed/1000 },
+			"stalls": func(elapsed time.Duration) time.Duration {
+				return max(100*time.Millisecond-elapsed%time.Second, usualLatency)
+			},
+		} {
+			t.Run(fmt.Sprintf("%d/%s", rivalCount, name), func(t *testing.T) {
+				d := newRivalsDriver(rivalCount)
+				startedAt, expected := d.now, d.GetDelay(0)
+				d.runFor(time.Minute, func(index int) time.Duration {
+					if index > 0 {
+						return getLatency(d.now.Sub(startedAt))
+					}
+					if actual := d.GetDelay(0); actual > expected {
+						t.Fatalf("after %v the observer's delay has risen from %v to %v", d.now.Sub(startedAt), expected, actual)
+					}
+					return usualLatency
+				})
+			})
+		}
+	}
+}
+
+func TestLateReleaseDoesNotWaitForRivalsStall(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 20 {
+		offset, latency := time.Duration(random.IntN(200))*time.Millisecond, time.Duration(15+random.IntN(100))*time.Millisecond
+		var ages []time.Duration
+		for _, stallTime := range []time.Duration{0, 400 * time.Millisecond} {
+			d := newRivalsDriver(3)
+			stallEnd, slowAt := d.now.Add(stallTime), d.now.Add(offset.Truncate(blockInterval))
+			ages = append(ages, d.runFor(500*time.Millisecond, func(index int) time.Duration {
+				switch {
+				case index > 0:
+					return max(stallEnd.Sub(d.now), usualLatency)
+				case d.now.Equal(slowAt):
+					return latency
+				}
+				return usualLatency
+			})[0])
+		}
+		if slices.Min(ages) < latency || ages[0] != ages[1] {
+			t.Errorf("a release that is certified after %v leaves after %v, and during the rival's stall after %v", latency, ages[0], ages[1])
+		}
+	}
+}

@@ -1,0 +1,58 @@
+# Choosing the release delay by regret
+
+## The problem
+
+The [first policy with a hard limit](release-limit.md) raised a delay by a step for each bit that a miss cost, and lowered it with time and by paid reviews. On 352 machines its firewall stage was 44 ms
+while the buckets drained, for certifications of 8 ms at the median and 27 to 34 at the p99. Once a bucket was a quarter full, the delays stayed at 50 to 200 ms.
+
+`BenchmarkStalls` in `internal/filter/deadline` models one cluster of a company with four shards, 21 collections and 130 releases a second. Its machines stall for Pareto-distributed times of up to 400 ms.
+Over 10 minutes it showed that the 44 ms were not a steady state. The *ideal* is the shortest constant delay of a single row that holds all collections in a stall, and pays only for the stall's start and 2 bits for its length, plus 6 ms for the hops.
+
+Cells are the stage's median / p99 in ms, as the mean of four seeds. *Killed* lacks an executor of each shard and a filter of row 0.
+
+| Machines | Certification | Ideal | Seconds 300 to 600: before; now | Seconds 10 to 70: before; now | The same from 150 bits: before; now |
+|---|---|---|---|---|---|
+| Healthy | 5 / 23 | 27 | 68 / 458; **42 / 65** | 39 / 64; 40 / 70 | 83 / 737; 81 / 95 |
+| Killed | 7 / 129 | 67 | 227 / 1,338; **114 / 273** | 127 / 750; 133 / 276 | 316 / 1,489; 324 / 2,492 |
+| Killed, and an executor at half speed | 8 / 158 | 84 | 231 / 1,335; **128 / 480** | 133 / 365; 161 / 568 | 353 / 3,101; 399 / 4,122 |
+| A stall of 350 ms every 10 s | 5 / 241 | 29 | 189 / 1,617; **57 / 325** | 60 / 369; 38 / 273 | 353 / 1,744; 144 / 2,917 |
+
+The gain is in the steady state, where the buckets now stay at 28 to 99% instead of 8 to 24%. **A bucket that is forced down to 150 bits is no better than before.**
+
+## The design
+
+**Decide in secret, and pay only for the decision.** The proof allows any function of the certification times as the argument of a question. The filter therefore computes what every delay would have cost,
+and the old rules on steps, rounds, margins and outliers are gone. [The firewall](../docs/internals/firewall.md#delays) has the present ones.
+
+## What was tried
+
+Cells are the stage's median in ms from second 150 to 450, as the mean of five seeds: healthy / with nodes killed / with long stalls. Each row adds to the one above. Differences of a tenth are noise.
+
+| Step | Median | What we learned |
+|---|---|---|
+| A quantile of each quarter second's longest age, capped by the recent ones | Over 1,000 | The estimate changed every few seconds, and those changes took over half of the budget |
+| Confidence bounds over windows of growing length, and predictors that know whether another collection is late | 54 / 209 / 337 | A rank statistic jumps to the size of the longest stall, whatever that costs in latency. Row 0 then took row 1's excursions for its tail |
+| One poll for all late collections | 52 / 197 / 342 | It lowered the bits of a long stall, but the estimate was the larger loss |
+| Regrets instead of ranks | 46 / 167 / 235 | With a price on latency, rare long stalls are left to the polls |
+| A predictor for blocks without a cross section | 43 / 148 / 327 | A stall of another shard hits only the blocks that wait for it |
+| A stall of many collections raises no own delay, and a long wait keeps a price when bits are short | 43 / 127 / 73 | **The largest gain.** Own delays had cost both rows a quarter of their bits, and rarely fell again |
+| A review as soon as 30 bits are spent | 44 / 118 / 63 | A step of the latency had cost about 100 bits per quarter second |
+
+- **Letting row 1 spend only 50 to 70% of its budget gained nothing.** We had expected row 0 to follow a quieter row 1 more closely. Row 0 needs the higher of both filters' delays, plus the hop.
+- Polls at two thirds of the age instead of a third changed no median.
+- **A reserve for the reviews starved the releases.** With questions stopping at 48 bits, an overload's changes of the delay held every release for 15 s. A question now needs only its own highest price, and reviews go first only after 30 bits of misses.
+- A single outage of 2 s raised the delay to 2.9 s when bits were short. One sample now counts for at most 20 bits.
+- **Covering every latency kept a lagging company from catching up.** Each shard's certifications waited for the other shard's delayed checkpoints, so the delays justified each other at 1.3 s.
+  While its bucket is over half full, a filter now polls instead, the sooner if a collection's window is half full.
+- A model-written review found that the review's running time, up to 1.5 ms with 450 collections, preceded the socket write of its tick. It now has its own timer, and no logarithm in its inner loop.
+
+## Overload
+
+`TestBothRowsRecoverFromOverloadThatDrainsTheirBuckets` raises the latency to 6 s. Over 40 runs with ten seeds, from 6 s after the executors have recovered, the median release waited for 30 to 218 ms.
+In two runs, both from 100 bits, one waited for 6 and 14 s. The earlier policy had 58 to 148 ms, and 7 s in one of 28 runs. **The overload still costs about 500 bits.**
+
+## What remains
+
+- A stall costs 17 to 25 bits, against the ideal 12. Which collections it hits is information, unless a punctual one may be held.
+- Row 0 sits 10 to 15 ms above row 1, although its bucket stays nearly full. Row 1 could send at the time that row 0 names, which is public, but that needs a message and a defense against a faulty row 0.
+- With few bits a filter must spend less than it earns, so its delay is about twice as long until the bucket has refilled.
