@@ -132,6 +132,10 @@ func TestExecution07LostCheckpointReopensFullWindow(t *testing.T) {
 			s.submitLargePut(collection)
 			s.runFor(100 * time.Millisecond)
 		}
+		// The status names a block that is still being ordered first.
+		s.runUntil("a full window", func() bool {
+			return strings.Contains(s.getStatus(firstCluster.Orderer(0), collection).WaitingFor, "checkpoint")
+		})
 		status := s.getStatus(firstCluster.Orderer(0), collection)
 		s.requireTrue(status.CheckpointHeight == 0 && strings.Contains(status.WaitingFor, "checkpoint"), "the window is not full: %+v", status)
 		s.losePower()
