@@ -27,13 +27,21 @@ func (s *Schedule) NoteActivity() {
 	b := s.budget
 	b.startProbe()
 	if s.activeAt = b.env.Now(); s.isShared {
-		b.sharedActiveAt = s.activeAt
+		b.noteSharedActivity(s.activeAt)
 	}
 	requested := b.getRequestedStep(s.activeAt)
 	for _, member := range s.members {
 		member.collection, member.activeAt = s.Slowdown.collection, s.activeAt
 		b.updateRequest(member, requested, s.activeAt)
 	}
+}
+
+// noteSharedActivity discards the measurements that may include the private collection's releases, before another member sees them.
+func (b *Budget) noteSharedActivity(now time.Time) {
+	if timing.GetRemaining(activityTimeout+MaxInterval, b.sharedActiveAt, now) == 0 {
+		b.controller, b.measurements.byCluster, b.firewallDelay = controller{}, nil, 0
+	}
+	b.sharedActiveAt = now
 }
 
 // getObeyedInterval returns the interval that applies to this leader's proposals. That is zero for an
