@@ -70,14 +70,23 @@ func (f *follower) hasKeptSourceFor(period time.Duration) bool {
 	return timing.GetRemaining(period, f.sourceChangedAt, f.env.Now()) == 0
 }
 
-// findNextSource returns the first connected voter after the stream's source, or else that source.
+// findNextSource returns another connected voter than the stream's source, if possible one that is not reported as slow,
+// or else that source. The followers of one voter start at different ones, so that none gets all of them.
 func (f *follower) findNextSource() ledger.NodeID {
-	for offset := 1; offset < len(f.sources); offset++ {
-		if source := f.sources[(f.streamSource.Index()+offset)%len(f.sources)]; !f.env.IsLinkDown(source) {
+	next, otherCount := f.streamSource, len(f.sources)-1
+	// The other shards' ranks are consecutive from zero.
+	rank := (f.Self.Cluster().Shard - f.primary.Cluster().Shard - 1 + f.Directory.ShardCount) % f.Directory.ShardCount
+	for offset := range max(otherCount, 0) {
+		source := f.sources[(f.streamSource.Index()+1+(rank+offset)%otherCount)%len(f.sources)]
+		switch {
+		case f.env.IsLinkDown(source):
+		case !f.isReportedSlow(source):
 			return source
+		case next == f.streamSource:
+			next = source
 		}
 	}
-	return f.streamSource
+	return next
 }
 
 func (f *follower) handleLinkChange(peer ledger.NodeID) {
@@ -91,17 +100,12 @@ func (f *follower) isReportedSlow(source ledger.NodeID) bool {
 	return len(f.Collection.Committee) > 1 && f.log.IsReportedSlow(source)
 }
 
-// leaveSlowSource spreads the followers of a slow voter over the others.
 func (f *follower) leaveSlowSource() {
-	if len(f.sources) < 2 || !f.isReportedSlow(f.streamSource) || !f.hasKeptSourceFor(minSourcePeriod) {
+	if !f.isReportedSlow(f.streamSource) || !f.hasKeptSourceFor(minSourcePeriod) {
 		return
 	}
-	for offset := range f.sources {
-		source := f.sources[(f.streamSource.Index()+1+f.Self.Cluster().Shard+offset)%len(f.sources)]
-		if !f.env.IsLinkDown(source) && !f.isReportedSlow(source) {
-			f.setStreamSource(source)
-			return
-		}
+	if next := f.findNextSource(); !f.isReportedSlow(next) {
+		f.setStreamSource(next)
 	}
 }
 

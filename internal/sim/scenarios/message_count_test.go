@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/sim/simnet"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -102,4 +103,23 @@ func TestOnlyLeaderEvaluatesYoungReadUnderOverload(t *testing.T) {
 	s.requireTrue(*requestCount > 0, "only the leader has evaluated the read")
 	s.isDropped = nil
 	s.awaitReceipt(read)
+}
+
+func TestFollowersOfStoppedVoterTurnToDifferentOnes(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, newSpeedTopology(4, "a"))
+	collection := s.Collections[0]
+	s.startNodes()
+	stopped := s.getFollowingOrderer(s.getLeader(collection, 1))
+	s.AvoidedOrderers = append(s.AvoidedOrderers, stopped)
+	s.GetNode(stopped).Crash(sim.KillProcess)
+	s.runFor(100 * time.Millisecond)
+	sources := map[ledger.NodeID]bool{}
+	s.SendObservers = append(s.SendObservers, func(from, to ledger.NodeID, message *wire.Message) {
+		if to.Role() == ledger.RoleOrderer && to.Index() == stopped.Index() && message.GetDelivery() != nil {
+			sources[from] = true
+		}
+	})
+	s.awaitReceipt(s.submitAdd(1, collection, 0, 1))
+	s.requireTrue(len(sources) == 3, "the 3 followers of %s have the sources %v", stopped, sources)
 }
