@@ -246,6 +246,11 @@ func (c *Client) SubmitAsync(ctx context.Context, transaction Transaction, done 
 		c.startAsync(ctx, transaction, done)
 		return
 	}
+	if c.engine.learningCallCount.Add(1) > c.engine.queueLimit {
+		c.engine.learningCallCount.Add(-1)
+		done(Result{Err: &NotSentError{Cause: ErrQueueFull}})
+		return
+	}
 	transaction.Operations = slices.Clone(transaction.Operations)
 	for index := range transaction.Operations {
 		operation := &transaction.Operations[index]
@@ -254,6 +259,7 @@ func (c *Client) SubmitAsync(ctx context.Context, transaction Transaction, done 
 	c.engine.resolvers.addResolvers(1)
 	go func() {
 		defer c.engine.resolvers.addResolvers(-1)
+		defer c.engine.learningCallCount.Add(-1)
 		c.startAsync(ctx, transaction, done)
 	}()
 }

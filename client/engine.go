@@ -49,6 +49,8 @@ type engine struct {
 	isCatalogFinal bool
 	// refresher is nil, or that of the opened profile.
 	refresher *refresher
+	// learningCallCount is the number of calls of SubmitAsync that wait for a refresh.
+	learningCallCount atomic.Int64
 	// hidden holds the dependencies that the profile knows, and may neither use nor read.
 	hidden transport.HiddenCollections
 
