@@ -2,13 +2,17 @@ package transport_test
 
 import (
 	"crypto/rand"
+	"math"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/transport"
 	"pinegate.example/cordon/internal/transport/transporttest"
 	"pinegate.example/cordon/internal/wire"
@@ -163,6 +167,21 @@ func TestPartnerIgnoresGenerationsOfEarlierConsortium(t *testing.T) {
 		target := startConfiguredNode(t, partnerConfig, consortium.GetDirectory(partner))
 		connectRaw(consortium, target, identity)
 		target.stop()
+	}
+}
+
+func TestReplacedAuthorityRetiresNoCertificateOfItsSuccessor(t *testing.T) {
+	consortium := transporttest.NewConsortium(t)
+	peer, partner := maker.Orderer(1), supplier.Orderer(0)
+	stolen, successor := consortium.GetMember(maker.Company).TLSAuthority, require.Value(transport.NewAuthority(rand.Reader, "maker 1", time.Now()))
+	partnerConfig := proto.CloneOf(consortium.BuildNodeConfig(t, partner))
+	partnerConfig.DataDirectory = filepath.Join(t.TempDir(), "data")
+	manifest := ledger.FindEncodedCompany(partnerConfig.Directory, maker.Company)
+	manifest.LaterAuthorities = []*wire.Authority{{AuthorityKey: manifest.AuthorityKey, TlsAuthority: successor.Certificate}}
+	target := startConfiguredNode(t, partnerConfig, require.Value(ledger.NewDirectory(partnerConfig.Directory, consortium.GetDirectory(partner).Suite)))
+	connectRaw(consortium, target, require.Value(stolen.IssueNode(rand.Reader, peer, math.MaxUint32, time.Now())))
+	if _, verdict, err := dialRaw(t, consortium.GetAddress(0, partner), require.Value(successor.IssueNode(rand.Reader, peer, 0, time.Now())), 11); err != nil || verdict != 0 {
+		t.Errorf("the successor's certificate got the verdict %d and the error %v, expected a connection", verdict, err)
 	}
 }
 

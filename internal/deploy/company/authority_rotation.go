@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/deploy/nodestate"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/reshare"
 	"pinegate.example/cordon/internal/ledger"
@@ -155,21 +157,38 @@ func (d *Directory) checkRotationFormats(member *provision.Member) error {
 	if d.getAuthorityEpoch() > 0 {
 		return nil
 	}
-	var names []string
+	// The members of an unfinished addition or agreement may be in any format.
+	names := slices.Sorted(maps.Keys(d.state.JoinKeys))
+	for _, name := range slices.Sorted(maps.Keys(d.state.Collections)) {
+		if c := d.state.Collections[name]; !c.IsAccepted && c.isSigned() && !slices.Contains(d.listAbandonedNames(), name) {
+			if descriptor, err := c.decodeDescriptor(); err != nil || ledger.DecodeDescriptorFormat(descriptor) < ledger.Format5 {
+				names = append(names, name)
+			}
+		}
+	}
 	for _, collection := range member.Directory.Collections {
 		hasFormat := ledger.NewGenesisHeader(collection).GetRules().RotatesAuthorities || collection.IsAbandoned && !d.mayHaveStarted(collection.Name)
-		for _, state := range d.state.NodeStates {
-			hasFormat = hasFormat || state.Node.Role() == ledger.RoleOrderer && state.FindCollection(collection.ID).Format >= ledger.Format5
-		}
+		hasFormat = hasFormat || d.isConfirmedByOrderers(collection.ID, func(state nodestate.Collection) bool { return state.Format >= ledger.Format5 })
 		if !hasFormat || member.GetApprovedFormat() < ledger.Format5 {
 			names = append(names, collection.Name)
 		}
 	}
 	if len(names) > 0 {
-		return fmt.Errorf("nothing was changed, because the collections %q would keep trusting the old key: no confirmed state of an orderer shows them in format %d; "+
-			"see docs/upgrade.md, and remove a member that does not upgrade", names, ledger.Format5)
+		return fmt.Errorf("nothing was changed, because the collections %q would keep trusting the old key: the orderers' confirmed states do not show them in format %d; "+
+			"finish or abandon an agreement or an addition, follow docs/upgrade.md, and remove a member that does not upgrade", names, ledger.Format5)
 	}
 	return nil
+}
+
+// isConfirmedByOrderers reports whether the states of f+1 orderers of one cluster, and so of an honest one, satisfy isExpected in collection id.
+func (d *Directory) isConfirmedByOrderers(id ledger.CollectionID, isExpected func(nodestate.Collection) bool) bool {
+	counts := make([]int, d.company.Parameters.ShardCount)
+	for _, node := range d.company.Parameters.ListCompanyNodes(d.company.GetID()) {
+		if state, found := d.findNodeState(node); found && node.Role() == ledger.RoleOrderer && isExpected(state.FindCollection(id)) {
+			counts[node.Cluster().Shard]++
+		}
+	}
+	return slices.Max(counts) > d.company.Parameters.OrdererFaults
 }
 
 // listKeptDigests returns the digests of the release key certificates and the restarts that the directory knows.
@@ -268,11 +287,8 @@ func (d *Directory) checkRotationStep() error {
 	}
 	var names []string
 	for _, collection := range member.Directory.Collections {
-		isAdopted := !d.mayHaveStarted(collection.Name)
-		for _, state := range d.state.NodeStates {
-			isAdopted = isAdopted || state.Node.Role() == ledger.RoleOrderer && state.FindCollection(collection.ID).AuthorityEpoch >= d.getAuthorityEpoch()
-		}
-		if !isAdopted {
+		hasAdopted := func(state nodestate.Collection) bool { return state.AuthorityEpoch >= d.getAuthorityEpoch() }
+		if d.mayHaveStarted(collection.Name) && !d.isConfirmedByOrderers(collection.ID, hasAdopted) {
 			names = append(names, collection.Name)
 		}
 	}

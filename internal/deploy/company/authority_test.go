@@ -9,10 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/envelope"
 	"pinegate.example/cordon/internal/deploy/keybackup"
+	"pinegate.example/cordon/internal/deploy/nodestate"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/update"
 	"pinegate.example/cordon/internal/deploy/updater"
@@ -153,6 +156,9 @@ func TestRetiredTLSAuthorityCertifiesNothing(t *testing.T) {
 		return err
 	})
 	c.updateAndConfirm("first", c.listNodes()...)
+	if !proto.Equal(c.readConfig(firstOrderer).Supplements, stolen.Supplements) {
+		t.Error("the profiles of the earlier key have lost their supplements during the overlap")
+	}
 	c.requireNoError(transport.CheckIdentity(updatePartner("overlap"), ledger.NodeID(stolen.Node), c.readConfig(firstOrderer).Tls))
 
 	// While the old CA is trusted, it cannot redirect a node's updates.
@@ -259,4 +265,25 @@ func TestDiscardingUpdatesDropsNoSharedCollection(t *testing.T) {
 	require.Value(c.rotateAuthority("a", RotationOptions{RecoveryKeyPath: recoveryKey, IsAfterTheft: true}))
 	c.requireNoError(c.writeUpdates("first"))
 	c.requireError(c.applyUpdate("first", firstOrderer), `lacks the node's descriptor of collection "a+c"`)
+}
+
+func TestOneOrderersStateDoesNotConfirmFormat(t *testing.T) {
+	t.Parallel()
+	c := startFormat2Ceremony(t)
+	c.confirmRunningNodes(func(*nodestate.State) {}, c.listNodes()...)
+	c.runSteps("a", func(d *Directory) error {
+		_, err := d.ApproveFormat(FormatOptions{})
+		return err
+	})
+	options := RotationOptions{RecoveryKeyPath: c.createRecoveryKey(), IsUnpinned: true}
+	for _, orderer := range []string{firstOrderer, "a-s0-orderer1"} {
+		_, err := c.rotateAuthority("a", options)
+		c.requireError(err, "would keep trusting the old key")
+		c.confirmRunningNodes(func(state *nodestate.State) {
+			for _, collection := range require.Value(ledger.NewDirectory(c.readConfig(orderer).Directory, crypto.NewSuite())).Collections {
+				state.Collections = append(state.Collections, nodestate.Collection{ID: collection.ID, IsStarted: true, Format: ledger.Format5})
+			}
+		}, orderer)
+	}
+	require.Value(c.rotateAuthority("a", options))
 }

@@ -101,8 +101,9 @@ func (d *Directory) recordOrdererMoves(orderers []*wire.Endpoint) {
 }
 
 // buildSupplements returns those of the current revision, or nil while the orderers may return to v0.4.0.
+// It also returns nil while the profiles of a replaced authority key are in use, so that the orderers keep those profiles' supplements.
 func (d *Directory) buildSupplements(member *provision.Member) (*wire.SupplementSet, error) {
-	if member.GetApprovedFormat() < ledger.Format5 {
+	if member.GetApprovedFormat() < ledger.Format5 || d.getSwitchedEpoch() < d.getAuthorityEpoch() {
 		return nil, nil
 	}
 	authority, signerErr := d.newAuthoritySigner()
