@@ -14,11 +14,7 @@ revocations, write budgets, upgrades and the order of writes all stay in the ser
 - Precomputing long calls. One client's endless calls would then occupy every core of an executor, instead of one.
 
 **Measurements.** `workloads/orders.json`, with all seven processes on four cores of a busy machine. Parallel calls alone raised the two-line order from 14,486 to 17,589 of 20,000 offered tx/s, in one run each.
-With 20 lines, and the executor on its own cores, three alternating runs completed 2,129 to 2,281 tx/s on one core, and 5,877 to 6,680 on three. Eight cores were not measured.
-
-**What stands in the way of a cheaper call.** In `BenchmarkLoop`, the interpreter's own dispatch, call frames and copies of arguments take about half of the time, because the rewriter turns each operator into a call.
-No function of this package has more than 12%. A large gain needs an evaluator of the syntax tree that reproduces every charge, and every error's position, of the released formats.
-A path for small integers and a table of one-byte strings saved 28 of its 301 allocations, and no time that five noisy runs could show, so they were dropped.
+With 20 lines, and the executor on its own cores, three alternating runs completed 2,129 to 2,281 tx/s on one core, and 5,877 to 6,680 on three. [A cheaper call](cheaper-calls.md) has eight cores.
 
 With the credit window too, three runs completed 17,917, 18,633 and 18,613 of 20,000 offered tx/s, and an earlier one 19,719. The four cores are then nearly saturated: about 77 µs for each transaction at the executor,
 43 in the generator and 44 at the orderers. Alternating with those three, v0.4.0 completed 2,117, 1,985 and 2,858 of 4,000.

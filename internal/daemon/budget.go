@@ -66,17 +66,17 @@ func computeBudget(role ledger.Role, machine hardware, nodeCount int) budget {
 	if role == ledger.RoleFilter || isOversubscribed {
 		minProcessorCount = 1
 	}
-	shareCount := 2
+	shareCount, roundingCount := 2, 0
 	if role == ledger.RoleExecutor {
 		// A block's work arrives at once and is mostly parallel, so more processors shorten it. See journal/client-cost.md.
-		shareCount = 4
+		shareCount, roundingCount = 4, nodeCount/2
 	}
 	ballastBytes := min(max(memoryShare/12, minBallastBytes), 128<<20)
 	if isOversubscribed {
 		ballastBytes = minBallastBytes
 	}
 	b := budget{
-		processorCount: max(min(shareCount*machine.coreCount/nodeCount, machine.coreCount), minProcessorCount),
+		processorCount: max(min((shareCount*machine.coreCount+roundingCount)/nodeCount, machine.coreCount), minProcessorCount),
 		ballastBytes:   ballastBytes,
 		// A limit near the share would make a busy node on a shared machine collect constantly.
 		memoryLimitBytes: machine.memoryBytes / 4 * 3,

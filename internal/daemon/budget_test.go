@@ -13,7 +13,8 @@ func TestProcessorCountFollowsTheShare(t *testing.T) {
 	}{
 		{ledger.RoleExecutor, 2, 0, 4},
 		{ledger.RoleOrderer, 32, 0, 34},
-		{ledger.RoleExecutor, 32, 11, 11},
+		{ledger.RoleExecutor, 32, 11, 12},
+		{ledger.RoleExecutor, 4, 6, 3},
 		{ledger.RoleExecutor, 32, 66, 2},
 		{ledger.RoleExecutor, 32, 352, 1},
 		{ledger.RoleOrderer, 1, 1, 3},

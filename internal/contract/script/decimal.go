@@ -28,10 +28,15 @@ func CheckDecimals(text []byte) error {
 	return nil
 }
 
-// mayContainDecimal reports whether a digit of text precedes a decimal point or an exponent.
+// mayContainDecimal reports whether a digit outside the strings of text precedes a decimal point or an exponent.
 func mayContainDecimal(text []byte) bool {
-	for index := 1; index < len(text); index++ {
-		if c := text[index]; (c == '.' || c == 'e' || c == 'E') && '0' <= text[index-1] && text[index-1] <= '9' {
+	for index, isInString := 0, false; index < len(text); index++ {
+		switch c := text[index]; {
+		case c == '"':
+			isInString = !isInString
+		case c == '\\':
+			index++
+		case !isInString && index > 0 && (c == '.' || c == 'e' || c == 'E') && '0' <= text[index-1] && text[index-1] <= '9':
 			return true
 		}
 	}

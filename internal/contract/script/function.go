@@ -90,25 +90,32 @@ func (f *function) Name() string { return f.name }
 func (f *function) Type() string { return "function" }
 
 // CallInternal implements starlark.Callable.
-func (f *function) CallInternal(thread *starlark.Thread, positional starlark.Tuple, named []starlark.Tuple) (_ starlark.Value, err error) {
-	defer f.catchError(&err)
+func (f *function) CallInternal(thread *starlark.Thread, positional starlark.Tuple, named []starlark.Tuple) (starlark.Value, error) {
+	return f.callBuiltin(getMachine(thread), positional, named)
+}
+
+func (f *function) callBuiltin(m *machine, positional starlark.Tuple, named []starlark.Tuple) (result starlark.Value, err error) {
+	defer func() {
+		if result == nil {
+			err = f.convertPanic(recover())
+		}
+	}()
 	bound := arguments(positional)
 	if len(named) > 0 || len(bound) < f.requiredCount || len(bound) > len(f.parameters) && !f.isVariadic {
 		bound = f.bindArguments(positional, named)
 	}
-	return f.run(getMachine(thread), bound), nil
+	return f.run(m, bound), nil
 }
 
-func (f *function) catchError(err *error) {
-	switch cause := recover().(type) {
-	case nil:
+func (f *function) convertPanic(recovered any) error {
+	switch cause := recovered.(type) {
 	case *starlark.EvalError:
-		*err = cause
+		return cause
 	case *Error:
 		if cause.Kind == KindFailure && f.name != "" {
 			cause = cause.addPrefix(f.name + ": ")
 		}
-		*err = cause
+		return cause
 	default:
 		panic(cause)
 	}
@@ -158,11 +165,15 @@ func (m *method) Type() string { return "function" }
 
 // CallInternal implements starlark.Callable.
 func (m *method) CallInternal(thread *starlark.Thread, positional starlark.Tuple, named []starlark.Tuple) (starlark.Value, error) {
+	return m.callBuiltin(getMachine(thread), positional, named)
+}
+
+func (m *method) callBuiltin(caller *machine, positional starlark.Tuple, named []starlark.Tuple) (starlark.Value, error) {
 	index := slices.Index(m.receiverTypes, positional[0].Type())
 	if index < 0 {
 		return nil, newStableError("%s has no method %s", positional[0].Type(), m.name)
 	}
-	return m.functions[index].CallInternal(thread, positional, named)
+	return m.functions[index].callBuiltin(caller, positional, named)
 }
 
 // These begin the names that only the rewriter can produce, since they are not identifiers.

@@ -36,7 +36,7 @@ func (l *loader) loadFile(index int) {
 	if l.hasStarted[index] = true; index > 0 {
 		loaderName = file.name
 	}
-	compiled, environment, r := compileSource(file.name, file.text, &m.budget)
+	compiled, environment, r := m.program.compileSource(file.name, file.text, &m.budget)
 	m.program.usesSortedSets = m.program.usesSortedSets || r.usesSortedSets
 	libraries := map[string]starlark.StringDict{}
 	for _, load := range r.loads {

@@ -58,6 +58,8 @@ type Budget struct {
 	UsesFormat2Dialect bool
 	// UsesFormat4Dialect makes Compile omit load, sorted sets and the functions for discovered keys.
 	UsesFormat4Dialect bool
+	// omitsDirectCalls gives tests the reference for direct_calls.go.
+	omitsDirectCalls bool
 }
 
 func (b *Budget) hasCurrentDialect() bool {
@@ -77,7 +79,7 @@ type machine struct {
 	// thread must be the first field; see getMachine.
 	thread starlark.Thread
 	machineState
-	// opaqueValue serves contextValue.
+	// opaqueValue serves the types that are defined as a machine.
 	opaqueValue
 }
 
@@ -99,12 +101,15 @@ type machineState struct {
 	roles      starlark.Tuple
 	// parameters saves the call of an entry point an allocation.
 	parameters [2]starlark.Value
+	// pendingCalls and operands are the stacks of direct_calls.go.
+	pendingCalls []directCall
+	operands     []starlark.Value
 	// buffer is the scratch space of text.go and json.go.
 	buffer []byte
 }
 
-// maxPooledBufferBytes bounds what an idle machine retains.
-const maxPooledBufferBytes = 4 << 10
+// These bound what an idle machine retains.
+const maxPooledBufferBytes, maxPooledStackLength = 4 << 10, 64
 
 var machinePool = sync.Pool{New: func() any { return new(machine) }}
 
@@ -131,7 +136,10 @@ func runMachine(budget *Budget, limitBytes int, work func(m *machine)) (failure 
 			m.buffer = nil
 		}
 		clear(m.keys)
-		m.machineState = machineState{keys: m.keys[:0], buffer: m.buffer[:0]}
+		if clear(m.operands[:cap(m.operands)]); cap(m.operands)+cap(m.pendingCalls) > maxPooledStackLength {
+			m.operands, m.pendingCalls = nil, nil
+		}
+		m.machineState = machineState{keys: m.keys[:0], buffer: m.buffer[:0], pendingCalls: m.pendingCalls[:0], operands: m.operands[:0]}
 		machinePool.Put(m)
 	}()
 	work(m)
@@ -139,9 +147,15 @@ func runMachine(budget *Budget, limitBytes int, work func(m *machine)) (failure 
 }
 
 func (m *machine) chargeSteps(stepCount int) {
-	if !m.budget.Consume(stepCount) {
-		panic(NewStepLimitError())
+	if m.budget.Steps -= stepCount; m.budget.Steps < 0 {
+		m.failAtStepLimit()
 	}
+}
+
+//go:noinline
+func (m *machine) failAtStepLimit() {
+	m.budget.Steps = 0
+	panic(NewStepLimitError())
 }
 
 // NewStepLimitError returns the error of a call that has exhausted its budget.

@@ -73,7 +73,7 @@ func newBodyCharge(body cost) *function {
 		}
 		m.chargeSteps(body.steps)
 		m.chargeMemory(body.bytes)
-		return starlark.True
+		return (*callSelector)(m)
 	}}
 }
 
@@ -99,8 +99,35 @@ func isSmallInteger(value starlark.Value) bool {
 	return isInteger
 }
 
+// computeSmallInteger serves the commonest operations, which have no charge of their own: operands and result have 32 bits.
+func computeSmallInteger(operator syntax.Token, x, y starlark.Value) (result int64, isComputed bool) {
+	left, isLeftInteger := x.(starlark.Int)
+	right, isRightInteger := y.(starlark.Int)
+	if !isLeftInteger || !isRightInteger {
+		return 0, false
+	}
+	a, isLeftSmall := getSmallInteger(left)
+	b, isRightSmall := getSmallInteger(right)
+	switch {
+	case operator == syntax.PLUS:
+		result = a + b
+	case operator == syntax.MINUS:
+		result = a - b
+	case operator == syntax.STAR:
+		result = a * b
+	case operator == syntax.PERCENT && a >= 0 && b > 0:
+		result = a % b
+	default:
+		return 0, false
+	}
+	return result, isLeftSmall && isRightSmall && result == int64(int32(result))
+}
+
 // computeNumber takes bounded time, because every integer is bounded and the interpreter bounds a shift.
 func (m *machine) computeNumber(operator syntax.Token, x, y starlark.Value) starlark.Value {
+	if result, isComputed := computeSmallInteger(operator, x, y); isComputed {
+		return starlark.MakeInt64(result)
+	}
 	if !isNumber(x) || !isNumber(y) {
 		failf("unknown binary op: %s %s %s", x.Type(), operator, y.Type())
 	}
@@ -158,7 +185,7 @@ func addValues(m *machine, a arguments) starlark.Value {
 
 func multiplyValues(m *machine, a arguments) starlark.Value {
 	if isNumber(a[0]) {
-		a = arguments{a[1], a[0]}
+		a[0], a[1] = a[1], a[0]
 	}
 	switch repeated := a[0].(type) {
 	case starlark.String:

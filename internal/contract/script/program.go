@@ -53,6 +53,7 @@ type Program struct {
 	// variableNames holds the globals that are not functions, sorted.
 	variableNames  []string
 	usesSortedSets bool
+	directCalls    []directCall
 }
 
 // entryPoint may lack discover.
@@ -101,7 +102,7 @@ func parseSource(fileName, source string, budget *Budget) (*syntax.File, *rewrit
 // avoids the resolver's spelling suggestions, which take quadratic time.
 func isPredeclared(name string) bool { return name != "None" && name != "True" && name != "False" }
 
-func compileSource(fileName, source string, budget *Budget) (*starlark.Program, starlark.StringDict, *rewriter) {
+func (p *Program) compileSource(fileName, source string, budget *Budget) (*starlark.Program, starlark.StringDict, *rewriter) {
 	file, r, environment := parseSource(fileName, source, budget)
 	if position, overflows := findLineTableOverflow(file); overflows {
 		if !budget.UsesFormat1Dialect {
@@ -111,6 +112,9 @@ func compileSource(fileName, source string, budget *Budget) (*starlark.Program, 
 		failOnFirstError(resolve.File(file, isPredeclared, starlark.Universe.Has))
 		file, r, environment = parseSource(fileName, source, budget)
 		compactPositions(file)
+	}
+	if !budget.omitsDirectCalls {
+		r.convertDirectCalls(p)
 	}
 	program, err := starlark.FileProgram(file, isPredeclared)
 	failOnFirstError(err)

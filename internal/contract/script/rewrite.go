@@ -41,6 +41,10 @@ type rewriter struct {
 	temporaryCount       int
 	// identifiers holds the uses of names, in the order of their visits.
 	identifiers []*syntax.Ident
+	// hasMachineVariable is set within a def, except in a lambda. trackedCalls and isBoundName serve convertDirectCalls.
+	hasMachineVariable bool
+	trackedCalls       []*syntax.ParenExpr
+	isBoundName        map[string]bool
 	// inserted holds the functions whose calls were inserted, by name.
 	inserted starlark.StringDict
 }
@@ -60,25 +64,29 @@ func (r *rewriter) enterNode(node syntax.Node) {
 func (r *rewriter) leaveNode() { r.depth-- }
 
 func (r *rewriter) buildCall(position syntax.Position, name string, operands ...syntax.Expr) syntax.Expr {
+	return r.trackCall(r.buildPlainCall(position, name, operands))
+}
+
+func (r *rewriter) buildPlainCall(position syntax.Position, name string, operands []syntax.Expr) *syntax.CallExpr {
 	if r.total.steps += callSteps; r.inserted[name] == nil {
 		r.inserted[name] = r.predeclared[name]
 	}
 	return &syntax.CallExpr{Fn: &syntax.Ident{NamePos: position, Name: globalPrefix + name}, Lparen: position, Args: operands, Rparen: position}
 }
 
-// buildCharge returns an expression that charges for the nodes visited since start, and is True.
-func (r *rewriter) buildCharge(position syntax.Position, start cost) syntax.Expr {
+// buildCharge returns a call that charges for the nodes visited since start. Its result is a callSelector, which is true.
+func (r *rewriter) buildCharge(position syntax.Position, start cost) *syntax.CallExpr {
 	body := cost{r.total.steps - start.steps + callSteps, r.total.bytes - start.bytes}
 	name := fmt.Sprint(operatorPrefix, body)
 	r.inserted[name] = newBodyCharge(body)
-	return r.buildCall(position, name)
+	return r.buildPlainCall(position, name, nil)
 }
 
 // rewriteFile returns the names that the rewritten file needs. It copies each inserted
 // function to a global first, which the interpreter reads by index instead of by name.
 func (r *rewriter) rewriteFile(file *syntax.File) starlark.StringDict {
 	position := syntax.MakePosition(&file.Path, 1, 1)
-	r.inserted = make(starlark.StringDict)
+	r.inserted, r.isBoundName = make(starlark.StringDict), map[string]bool{}
 	body := r.rewriteBody(position, cost{}, file.Stmts)
 	file.Stmts = nil
 	for _, name := range r.inserted.Keys() {
@@ -94,7 +102,7 @@ func (r *rewriter) rewriteFile(file *syntax.File) starlark.StringDict {
 // rewriteBody rewrites statements that can run many times, and makes them charge first.
 func (r *rewriter) rewriteBody(position syntax.Position, start cost, body []syntax.Stmt) []syntax.Stmt {
 	body = r.rewriteStatements(body)
-	return slices.Insert(body, 0, syntax.Stmt(&syntax.ExprStmt{X: r.buildCharge(position, start)}))
+	return slices.Insert(body, 0, syntax.Stmt(&syntax.ExprStmt{X: r.trackCall(r.buildCharge(position, start))}))
 }
 
 func (r *rewriter) rewriteStatements(statements []syntax.Stmt) (rewritten []syntax.Stmt) {
@@ -129,7 +137,12 @@ func (r *rewriter) rewriteStatement(statement syntax.Stmt) []syntax.Stmt {
 		s.Body = r.rewriteBody(s.While, start, s.Body)
 	case *syntax.DefStmt:
 		r.rewriteExpression(s.Name)
-		r.rewriteFunction(s.Def, s.Params, func(start cost) { s.Body = r.rewriteBody(s.Def, start, s.Body) })
+		r.isBoundName[s.Name.Name] = true
+		r.rewriteFunction(s.Def, s.Params, func(start cost) {
+			r.hasMachineVariable = true
+			body := r.rewriteStatements(s.Body)
+			s.Body = slices.Insert(body, 0, syntax.Stmt(&syntax.AssignStmt{Op: syntax.EQ, LHS: &syntax.Ident{Name: machineVariable}, RHS: r.buildCharge(s.Def, start)}))
+		})
 	default:
 		load, isLoad := statement.(*syntax.LoadStmt)
 		if !isLoad || !r.allowsLoad {
@@ -140,6 +153,9 @@ func (r *rewriter) rewriteStatement(statement syntax.Stmt) []syntax.Stmt {
 			if checkIdentifier(identifier); !identifierPattern.MatchString(identifier.Name) {
 				failAt(identifier.NamePos, "%s is not a name", quoteText(identifier.Name))
 			}
+		}
+		for _, identifier := range load.To {
+			r.isBoundName[identifier.Name] = true
 		}
 		r.loads = append(r.loads, load)
 	}
@@ -156,9 +172,16 @@ func (r *rewriter) rewriteFunction(position syntax.Position, parameters []syntax
 	}
 	identifierCount := len(r.identifiers)
 	r.rewriteArguments(parameters)
-	start := r.total
-	r.total.steps += len(parameters)
+	for _, parameter := range parameters {
+		if named, hasDefault := parameter.(*syntax.BinaryExpr); hasDefault {
+			parameter = named.X
+		}
+		r.isBoundName[parameter.(*syntax.Ident).Name] = true
+	}
+	start, hadMachineVariable := r.total, r.hasMachineVariable
+	r.total.steps, r.hasMachineVariable = r.total.steps+len(parameters), false
 	rewriteBody(start)
+	r.hasMachineVariable = hadMachineVariable
 	r.total.bytes = start.bytes + closureBytes + (len(parameters)+len(r.identifiers)-identifierCount)*elementBytes
 	r.functionDepth--
 }
@@ -293,7 +316,7 @@ func (r *rewriter) rewriteCall(e *syntax.CallExpr) syntax.Expr {
 		r.total.steps += callSteps
 		e.Fn = r.rewriteExpression(e.Fn)
 		r.rewriteArguments(e.Args)
-		return e
+		return r.trackCall(e)
 	}
 	if !r.predeclared.Has(methodPrefix + selector.Name.Name) {
 		failAt(selector.Name.NamePos, "no type has a method %s", selector.Name.Name)
@@ -333,7 +356,7 @@ func (r *rewriter) rewriteComprehension(e *syntax.Comprehension) syntax.Expr {
 	for _, clause := range e.Clauses {
 		clauses = append(clauses, clause)
 		if loop, isLoop := clause.(*syntax.ForClause); isLoop {
-			clauses = append(clauses, &syntax.IfClause{If: loop.For, Cond: r.buildCharge(loop.For, start)})
+			clauses = append(clauses, &syntax.IfClause{If: loop.For, Cond: r.trackCall(r.buildCharge(loop.For, start))})
 		}
 	}
 	if e.Clauses = clauses; isDict {

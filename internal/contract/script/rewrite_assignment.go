@@ -64,6 +64,7 @@ func (r *rewriter) rewriteTarget(target syntax.Expr) syntax.Expr {
 	var elements []syntax.Expr
 	switch t := target.(type) {
 	case *syntax.Ident:
+		r.isBoundName[t.Name] = true
 		return r.rewriteExpression(t)
 	case *syntax.IndexExpr:
 		r.total.bytes += entryBytes

@@ -83,6 +83,9 @@ func checkNumberLength(text string) {
 func (m *machine) parseInteger(text string, base int) starlark.Value {
 	checkNumberLength(text)
 	m.chargeSteps(len(text) / 2)
+	if len(text) == 1 && text[0] >= '0' && text[0] <= '9' && base == 10 {
+		return starlark.MakeInt(int(text[0] - '0'))
+	}
 	if value, err := strconv.ParseInt(text, base, 64); err == nil {
 		return m.checkNumber(starlark.MakeInt64(value), nil)
 	}

@@ -18,6 +18,12 @@ func (m *machine) listElements(value starlark.Value) []starlark.Value {
 	sequence := convertValue[starlark.Sequence](value, "list, tuple or dict")
 	m.chargeList(sequence.Len())
 	elements := make([]starlark.Value, sequence.Len())
+	if list, isList := value.(*starlark.List); isList {
+		for index := range elements {
+			elements[index] = list.Index(index)
+		}
+		return elements
+	}
 	iterator := sequence.Iterate()
 	defer iterator.Done()
 	for index := range elements {
@@ -50,8 +56,10 @@ func listSequenceFunctions() []*function {
 		newFunction("enumerate(sequence)", func(m *machine, a arguments) starlark.Value {
 			elements := m.listElements(a[0])
 			m.chargeMemory(len(elements) * pairBytes)
+			pairs := make(starlark.Tuple, 0, 2*len(elements))
 			for index, element := range elements {
-				elements[index] = starlark.Tuple{starlark.MakeInt(index), element}
+				pairs = append(pairs, starlark.MakeInt(index), element)
+				elements[index] = slices.Clip(pairs[2*index:])
 			}
 			return starlark.NewList(elements)
 		}),

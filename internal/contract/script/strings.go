@@ -142,12 +142,20 @@ func listStringMethods() []*function {
 			m.chargeList(2 * len(text))
 			elements := make([]starlark.Value, len(text))
 			for index := range elements {
-				elements[index] = starlark.String(text[index : index+1])
+				elements[index] = byteStrings[text[index]]
 			}
 			return starlark.NewList(elements)
 		}),
 	}
 }
+
+// byteStrings saves elems an allocation for each byte.
+var byteStrings = func() (values [256]starlark.Value) {
+	for index := range values {
+		values[index] = starlark.String([]byte{byte(index)})
+	}
+	return values
+}()
 
 // replaceText requires that text has at least count occurrences of old.
 func (m *machine) replaceText(text, old string, value starlark.Value, count int) starlark.Value {
