@@ -7,10 +7,7 @@ import (
 
 // HasLanes reports whether a voter may lack the bodies of other shards' batches in this shared block, because its company's
 // clusters of those shards hold them. See docs/internals/lanes.md.
-func (h *Header) HasLanes() bool {
-	hasOneShard := len(h.Sections) == 2 // The genesis has no sections.
-	return h.GetRules().HasLanes && !h.HasOneSeat() && !hasOneShard
-}
+func (h *Header) HasLanes() bool { return h.GetRules().HasLanes && !h.HasOneSeat() }
 
 // PartialSection has all digests of one section of a block, and some of its bodies.
 type PartialSection struct {

@@ -94,7 +94,7 @@ func (m *member) relayBatches(added []*ledger.Batch, received offer) {
 // A sudden load shows in the origin's unordered batches long before delivered blocks make the collection busy.
 func (o *outbox) selectsLane(batch *ledger.Batch) bool {
 	hasBacklog := o.usage.byteCount*(len(o.log.GetCommittee().Voters)-1) > maxUnorderedTrafficBytes
-	return o.Directory.ShardCount > 1 && o.log.GetDelivered().HasLanes() && (o.isLarge(&batch.BatchSummary) || o.router.IsBusy() || hasBacklog)
+	return o.log.GetDelivered().HasLanes() && (o.isLarge(&batch.BatchSummary) || o.router.IsBusy() || hasBacklog)
 }
 
 // IsBusy reports whether small batches travel in their lane too.

@@ -337,24 +337,31 @@ func TestSilentLaneRelayIsReplaced(t *testing.T) {
 }
 
 // The puts arrive four times as fast as the uplink carries them, at the orderers of both shards.
+// Format 4 sends them to the seats.
 func TestLaneBatchesCrossEachSlowLinkOnce(t *testing.T) {
 	const putCount = 32
-	t.Parallel()
-	topology := newBandwidthTopology("a+b+c")
-	topology.ShardCount = 2
-	runSeed(t, 0, topology, func(s *scenario) {
-		collection := s.FindCollection("a+b+c")
-		s.startNodes()
-		s.awaitReceipt(s.submitAdd(1, collection, 0))
-		countBytes, load := s.limitUplinks(collection, 100), s.newLargeValueLoad(collection)
-		load.sendPuts(putCount, 100)
-		load.awaitAnswers()
-		s.requireTerm(collection, 1)
-		neededBytes := 2 * putCount * ledger.MaxValueBytes
-		t.Logf("the uplinks carried %d bytes, of %d needed", countBytes(), neededBytes)
-		s.requireTrue(load.rejectionCount == 0 && countBytes() < neededBytes*5/4,
-			"%d rejections, and the uplinks carried %d bytes, of %d needed", load.rejectionCount, countBytes(), neededBytes)
-	})
+	for _, format := range []ledger.Format{ledger.Format4, ledger.CurrentFormat} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
+			t.Parallel()
+			topology := newBandwidthTopology("a+b+c")
+			if topology.ShardCount = 2; format != ledger.CurrentFormat {
+				topology.Format = format
+			}
+			runSeed(t, 0, topology, func(s *scenario) {
+				collection := s.FindCollection("a+b+c")
+				s.startNodes()
+				s.awaitReceipt(s.submitAdd(1, collection, 0))
+				countBytes, load := s.limitUplinks(collection, 100), s.newLargeValueLoad(collection)
+				load.sendPuts(putCount, 100)
+				load.awaitAnswers()
+				s.requireTerm(collection, 1)
+				neededBytes := 2 * putCount * ledger.MaxValueBytes
+				t.Logf("the uplinks carried %d bytes, of %d needed", countBytes(), neededBytes)
+				s.requireTrue(load.rejectionCount == 0 && countBytes() < neededBytes*5/4,
+					"%d rejections, and the uplinks carried %d bytes, of %d needed", load.rejectionCount, countBytes(), neededBytes)
+			})
+		})
+	}
 }
 
 // Every voter needs a cross-shard body. In a busy collection it gets that from the origin's relay, and not from the leader.
