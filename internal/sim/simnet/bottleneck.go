@@ -50,7 +50,19 @@ func (d *direction) discardQueue() {
 
 // TrackTransmission implements node.Env. Only a bottleneck delays a transmission.
 func (e *hostEnv) TrackTransmission(collection ledger.CollectionID, peer ledger.NodeID) node.TransmissionTracker {
-	if d := e.host.directionsByPeer[e.network.FindHost(peer)]; d != nil && d.queue != nil {
+	switch d := e.host.directionsByPeer[e.network.FindHost(peer)]; {
+	case d != nil && d.bottleneck != nil && len(d.pending) > 0:
+		// A real link queues the messages that wait for its first connection too.
+		var getProgress node.TransmissionTracker
+		return func() (uint64, bool) {
+			if getProgress == nil && len(d.pending) > 0 {
+				return 0, true
+			} else if getProgress == nil {
+				getProgress = e.TrackTransmission(collection, peer)
+			}
+			return getProgress()
+		}
+	case d != nil && d.queue != nil:
 		return d.queue.TrackTransmission(collection)
 	}
 	return func() (uint64, bool) { return 0, false }
