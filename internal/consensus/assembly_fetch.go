@@ -132,6 +132,8 @@ func (r *Replica) fetchAssembly(a *assembly, isCertified bool, bodyTimeout, repo
 			if r.Lanes.CanLaneReport(section, a.header.Height) {
 				timeout = reportTimeout
 			}
+		} else if r.isPromptFetch(a, section, missing) {
+			timeout = min(timeout, fetchDelay)
 		}
 		if hasElapsed(timeout) {
 			r.requestSection(a, section, missing)

@@ -174,11 +174,12 @@ func (f *Fetcher) handleControl(from ledger.NodeID, message *wire.Message) {
 	}
 }
 
-// HandleLinkChange runs when the link to a peer with this node's role breaks or comes up. Either loses the requests on it.
+// HandleLinkChange runs when the link to a peer with this node's role breaks or comes up. Either loses the requests on it,
+// except that the first connection carries those that were sent while it was dialed.
 func (f *Fetcher) HandleLinkChange(id ledger.NodeID) {
 	f.server.discardRequests(id)
 	p, now := f.getPeer(id), f.clock.getElapsed()
-	for len(p.attempts) > 0 {
+	for isFirstConnection := !p.hasLinkEvent && !f.env.IsLinkDown(id); len(p.attempts) > 0 && !isFirstConnection; {
 		p.attempts[0].finish(ErrUnavailable)
 	}
 	p.hasLinkEvent = true
