@@ -7,6 +7,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 
 - [Ordering digests](availability.md)
 - [Lanes for shared collections](lanes.md)
+- [Slow relays, and the messages of lanes](lane-relays.md)
 - [Leader change](leader-change.md)
 - [Leaders and relays by measured speed](leader-speed.md)
 - [Orderers that lack CPU time](slow-orderers.md)
@@ -52,6 +53,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 
 - [The filter: batching, faulty neighbors and bounds](firewall.md)
 - [Streaming batches through the firewall](firewall-streaming.md)
+- [One copy of a large batch in the firewall](large-batches.md)
 - [Bounding a filter's memory](firewall-memory.md)
 - [A filter's memory with a thousand collections](filter-memory.md)
 - [A filter's heap under a data limit](filter-heap.md)

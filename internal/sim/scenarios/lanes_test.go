@@ -11,6 +11,7 @@ import (
 	"pinegate.example/cordon/internal/bench/workload"
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/ledger/ledgertest"
 	"pinegate.example/cordon/internal/orderer/mempool"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
@@ -484,5 +485,54 @@ func TestOriginWithBacklogUsesItsLane(t *testing.T) {
 		s.requireTrue(*laneCount > 0 && leaderBytes < maxBytes, "%d messages in a lane, and %d bytes for the leader, expected under %d", *laneCount, leaderBytes, maxBytes)
 		s.GetNode(leader).Host.Resume()
 		s.awaitMaxLatency(transactions)
+	}, "a+b+c+d")
+}
+
+// The origin is outside its company's seat, and has no connection to the other seats yet.
+func TestFollowersCrossShardBatchCrossesEachSlowLinkOnce(t *testing.T) {
+	const putCount = 7
+	t.Parallel()
+	topology := newBandwidthTopology("a+b+c+d")
+	topology.ShardCount = 2
+	runSeed(t, 0, topology, func(s *scenario) {
+		collection := s.FindCollection("a+b+c+d")
+		s.startNodes()
+		s.awaitReceipt(s.submitAdd(1, collection, 0))
+		countBytes, c := s.limitUplinks(collection, 10), s.newRawClient(1, 0)
+		draft := c.newDraft("large", buildLargePuts(putCount)...)
+		draft.Cluster = s.getLaneCluster(collection, 1)
+		c.sendDraft(collection, draft)
+		s.runFor(20 * time.Second)
+		neededBytes := 3 * putCount * ledger.MaxValueBytes
+		s.requireTrue(draft.IsCrossShard && s.getTip(collection).GetLastPosition() == 2, "no cross-shard batch has committed")
+		s.requireTrue(countBytes() < neededBytes*5/4, "the uplinks carried %d bytes, of %d needed", countBytes(), neededBytes)
+	})
+}
+
+// A relay in the leader's member passes on batches in the names of all partners' origins, which no other member gets.
+func TestRelayThatNamesOtherOriginsDelaysBlocksByOneFetch(t *testing.T) {
+	runLaneScenario(t, func(s *scenario, collection *ledger.Collection) {
+		leader := s.getLeader(collection, 1).Cluster().Company
+		lane := s.getLaneCluster(collection, leader)
+		z := s.makeFaulty(lane.Orderer(0))
+		s.startNodes()
+		s.AvoidedOrderers = []ledger.NodeID{z.ID}
+		partner := ledger.ClusterID{Company: s.findOtherMember(collection, leader), Shard: lane.Shard}
+		var transactions []*sim.Transaction
+		for index := range 40 {
+			envelope := &wire.Envelope{Collection: uint64(collection.ID), Company: uint32(partner.Company), Shard: uint32(partner.Shard), TransactionCount: 1}
+			batch := &wire.Batch{
+				Origin: uint32(partner.Orderer(index % s.Parameters.OrdererCount())), BaseHeight: z.GetDeliveredHeight(collection),
+				Submissions: [][]byte{ledgertest.BuildSubmission(z.Directory.Suite, envelope, uint64(index), make([]byte, 100))},
+			}
+			relayed := &wire.Batches{Batches: [][]byte{wire.Encode(batch)}, Fanout: wire.Fanout_FANOUT_FROM_RELAY, InLane: true}
+			z.Inject(&wire.Message{Collection: uint64(collection.ID), Body: &wire.Message_Batches{Batches: relayed}}, s.Parameters.ListOrderers(lane)[1:]...)
+			s.runFor(10 * time.Millisecond)
+			transactions = append(transactions, s.submitAdd(partner.Company, collection, 0))
+			s.runFor(90 * time.Millisecond)
+		}
+		s.requireLaneLatency(transactions, maxLaneLatency)
+		s.requireTrue(s.getTip(collection).GetLastPosition() >= 80, "the relay's batches were not ordered")
+		s.requireTerm(collection, 1)
 	}, "a+b+c+d")
 }
