@@ -60,6 +60,8 @@ func (f *laneFetcher) fetchBatches(height uint64, digests []ledger.Hash) {
 		if demand.MissingCount == 0 || byteCount > ledger.MaxBlockBytes {
 			demand.Close()
 		}
+		// A faulty leader could otherwise fill an honest origin's quota with batches that no block can hold for a long time.
+		arrived = slices.DeleteFunc(slices.Clone(arrived), func(batch *ledger.Batch) bool { return batch.BaseHeight >= height })
 		f.noteMissedBatches(arrived)
 		f.addFetchedBatches(arrived)
 	}

@@ -208,7 +208,8 @@ func TestRelayCannotMultiplyItsQuotaByTheOrigins(t *testing.T) {
 // One faulty voter must not make its lane download and store anything.
 func TestFollowerFetchesWhatEnoughVotersRequest(t *testing.T) {
 	v := newTestVoter("all")
-	batches := []*ledger.Batch{v.buildBatch(v.remote, 0), v.buildBatch(ledger.ClusterID{Company: 2, Shard: v.remote.Shard}, 0)}
+	partner := ledger.ClusterID{Company: 2, Shard: v.remote.Shard}
+	batches := []*ledger.Batch{v.buildBatch(v.remote, 0), v.buildBatch(partner, 0), v.buildBatch(partner, 1)}
 	self, otherVoter := batches[0].Origin, v.Self.Cluster().Orderer((v.Self.Index()+1)%v.Directory.OrdererCount())
 	var script simnet.Script
 	v.network.AddHost(self, script.Build)
@@ -221,7 +222,7 @@ func TestFollowerFetchesWhatEnoughVotersRequest(t *testing.T) {
 	}{
 		{v.Self, 1, 0}, {v.Self, 1, 0}, {otherVoter, 2, 0},
 		{v.Self, 1000, 0}, {otherVoter, 1000, 0},
-		// The batch in the follower's own name is not stored.
+		// The batch in the follower's own name is not stored, nor the one that block 1 cannot hold.
 		{otherVoter, 1, 1},
 	} {
 		request := &wire.LaneMessage_FetchRequest{FetchRequest: &wire.LaneFetchRequest{Height: step.height, Digests: ledger.JoinDigests(batches)}}
