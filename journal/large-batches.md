@@ -12,4 +12,4 @@ the previous release already ask for a repetition, so no message changed.
 | Every repetition makes the other filter a sender for 250 ms | On a loaded machine single late copies are common. Now only two in a row count |
 | A limit of 16 KiB | It misses the 7 KB of a staged transaction, which go to every shard. In the model of the full topology at 40,000 tx/s, a private transaction took 83 / 176 ms with 16 KiB and 82 / 181 with 4, in one run each |
 
-BYTES
+

@@ -112,6 +112,12 @@ func (f *fixture) buildProposal(block *consensus.Block, parentCertificate *wire.
 	return &wire.Message{Body: &wire.Message_Proposal{Proposal: proposal}}
 }
 
+// seatLane is the only lane of a collection with one shard. A voter needs all bodies, so it must ask for no report.
+type seatLane struct{ consensus.Lanes }
+
+func (seatLane) NewLaneView([]*consensus.Block) consensus.LaneView { return nil }
+func (seatLane) NoteFetchedBatches([]*ledger.Batch)                {}
+
 // testVoter is the machine, the application and the storage around one replica.
 type testVoter struct {
 	*fixture
@@ -267,7 +273,7 @@ func (w *world) newVoter(env node.Env, id ledger.NodeID, snapshot consensus.Snap
 	snapshot.Committed = w.getGenesis()
 	config := consensus.Config{Self: id, Directory: w.directory, Collection: w.collection, Committee: w.committee, Signer: w.signers[id]}
 	config.GetTimeoutExtension = func() time.Duration { return v.timeoutExtension }
-	config.Speeds = peers.NewSpeedTable(nil, w.directory.OrdererFaults)
+	config.Speeds, config.Lanes = peers.NewSpeedTable(nil, w.directory.OrdererFaults), seatLane{}
 	clusterPeers := slices.DeleteFunc(w.directory.ListOrderers(id.Cluster()), func(peer ledger.NodeID) bool { return peer == id })
 	config.Fetcher = fetch.New(env, fetch.Config{Self: id, ClusterPeers: clusterPeers, FaultBound: w.directory.OrdererFaults})
 	config.Bodies = bodies.NewTable(bodies.Config{

@@ -58,6 +58,9 @@ type PartialBlock []PartialSection
 
 // ParsePartialBlock is ParsePartialSection for every section. digests is indexed by section, and may be shorter than the block.
 func (h *Header) ParsePartialBlock(digests [][]byte, batches []*Batch) (PartialBlock, error) {
+	if len(digests) > len(h.Sections) {
+		return nil, fmt.Errorf("block %d lists the digests of %d sections, expected at most %d", h.Height, len(digests), len(h.Sections))
+	}
 	block, batchCount := make(PartialBlock, len(h.Sections)), 0
 	for section := range block {
 		var err error
