@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"filippo.io/age"
+	"golang.org/x/text/unicode/norm"
 
 	"pinegate.example/cordon/internal/boundedfile"
 	"pinegate.example/cordon/internal/storage/durable"
@@ -39,12 +40,16 @@ func readSecretFile(path string) ([]byte, error) {
 	return bytes.TrimPrefix(content, []byte("\uFEFF")), err
 }
 
-func (s Secrets) readPassphrase(label string) (string, error) {
+// readPassphrase removes surrounding white space and applies NFC, since keyboards and editors differ in both.
+func (s Secrets) readPassphrase(label string) (passphrase string, err error) {
 	if s.PassphrasePath == "" {
-		return s.Prompt(label)
+		passphrase, err = s.Prompt(label)
+	} else {
+		var content []byte
+		content, err = readSecretFile(s.PassphrasePath)
+		passphrase = string(content)
 	}
-	content, err := readSecretFile(s.PassphrasePath)
-	return strings.TrimRight(string(content), "\r\n"), err
+	return norm.NFC.String(strings.TrimSpace(passphrase)), err
 }
 
 func getDefaultIdentityPath() (string, error) {
@@ -72,7 +77,11 @@ func (k *Key) listIdentityPaths(secrets Secrets) []string {
 
 // parseIdentity quotes nothing in its error.
 func parseIdentity(path string, text []byte) (age.Identity, error) {
-	identities, err := age.ParseIdentities(bytes.NewReader(text))
+	var trimmed strings.Builder
+	for line := range strings.Lines(string(text)) {
+		trimmed.WriteString(strings.TrimSpace(line) + "\n")
+	}
+	identities, err := age.ParseIdentities(strings.NewReader(trimmed.String()))
 	if err != nil || len(identities) != 1 {
 		return nil, fmt.Errorf("%s is neither a file with one age identity nor a recovery key's secret file", path)
 	}
@@ -162,7 +171,7 @@ func chooseNewPassphrase(secrets Secrets, directoryPath string) (age.Recipient, 
 		return nil, fmt.Errorf("the passphrase must be one line of UTF-8 with at least %d characters", minPassphraseLength)
 	}
 	if secrets.PassphrasePath == "" {
-		if repeated, err := secrets.Prompt("Repeat it: "); err != nil || repeated != passphrase {
+		if repeated, err := secrets.readPassphrase("Repeat it: "); err != nil || repeated != passphrase {
 			return nil, errors.Join(errors.New("the two passphrases differ"), err)
 		}
 	}
