@@ -49,14 +49,10 @@ func (m *Member) ReissueEarlierProfile(
 		}
 	}
 	if err == nil {
-		credentials, err = m.applyPermissions(client, credentials)
+		credentials, err = m.grantPermissions(env, client, credentials, notAfter)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("scope of client %q: %w", client.Name, err)
-	}
-	for _, credential := range credentials {
-		credential.ReadOnly, credential.AdministersContracts = client.ReadOnly, client.AdministersContracts
-		credential.NotBefore, credential.NotAfter = env.Now.Add(-credentialBackdating).Unix(), notAfter
 	}
 	return m.buildProfile(env, client, original.SigningSeed, credentials, getAddress)
 }

@@ -69,17 +69,22 @@ func (m *Member) BuildClientProfile(env Environment, client ClientSpec, getAddre
 	}
 	credentials, err := m.resolveScopes(client.Scopes)
 	if err == nil {
-		credentials, err = m.applyPermissions(client, credentials)
+		credentials, err = m.grantPermissions(env, client, credentials, env.Now.Add(cmp.Or(client.Lifetime, DefaultCredentialLifetime)).Unix())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("scope of client %q: %w", client.Name, err)
 	}
+	return m.buildProfile(env, client, seed, credentials, getAddress)
+}
+
+// grantPermissions gives credentials all permissions of client, from now until notAfter.
+func (m *Member) grantPermissions(env Environment, client ClientSpec, credentials []*wire.Credential, notAfter int64) ([]*wire.Credential, error) {
+	credentials, err := m.applyPermissions(client, credentials)
 	for _, credential := range credentials {
 		credential.ReadOnly, credential.AdministersContracts = client.ReadOnly, client.AdministersContracts
-		credential.NotBefore = env.Now.Add(-credentialBackdating).Unix()
-		credential.NotAfter = env.Now.Add(cmp.Or(client.Lifetime, DefaultCredentialLifetime)).Unix()
+		credential.NotBefore, credential.NotAfter = env.Now.Add(-credentialBackdating).Unix(), notAfter
 	}
-	return m.buildProfile(env, client, seed, credentials, getAddress)
+	return credentials, err
 }
 
 // buildProfile adds the client's identity to credentials, which have its permissions, and signs them.
