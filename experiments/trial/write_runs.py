@@ -36,6 +36,11 @@ def list_runs() -> dict[str, list[Phase]]:
             *faults, Phase("dependency-reads", 10, 40_000, get_mix("dependency-reads")), Phase("only-all", 10, 50_000, writes_to_all),
             Phase("gap-only-all", 3, 40_000, mix), Phase("high-rate", 12, 200_000, mix),
         ],
+        "lanes": [
+            Phase("gap-warmup", 5, 10_000, writes_to_all), Phase("only-all", 8, 50_000, writes_to_all),
+            *(Phase(f"only-all-{rate}", 6, rate, writes_to_all) for rate in (100_000, 150_000)),
+            Phase("gap-only-all", 5, 50_000, writes_to_all), Phase("killed", 10, 50_000, writes_to_all),
+        ],
         "wide": [
             *start, Phase("gap-reserve", 30, 40_000, mix), Phase("steady", 15, 40_000, mix),
             Phase("traced", 4, 40_000, mix), Phase("profiled", 8, 40_000, mix),
