@@ -51,7 +51,8 @@ A filter replaces a source that is later than another orderer. A source may defe
 
 The time at which a block enters a supplier's firewall then depends on the supplier's other collections. Nothing that a partner sees depends on that time, because commits, attestations, deliveries
 to followers and announcements all precede it. Deferring any of those would show one maker when another's orders end the wait. `TestRivalsOrdersChangeNoAnswerToDependencyProbes` probes for that.
-It fails if a voter holds its attestation for 64 ms or until its next commit in another collection, which is a mutation in `test/mutation`.
+An announcement does depend on the last release, whose time follows the filters' shared delay with or without a deferral.
+The probe fails if a voter holds its attestation for 64 ms or until its next commit in another collection, which is a mutation in `test/mutation`.
 
 ## Not built
 

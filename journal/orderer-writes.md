@@ -47,6 +47,28 @@ The model also ran `national-network-45` at 12,000 tx/s, with 70 ms between thre
 | From an interval of 32 ms | 3,917; 1.69 | 114 / 179 | 226 / 451 |
 | By the new rule | 2,777; 1.35 | 69 / 108 | 194 / 301 |
 
+A lone transaction is no slower. With `smoke` at 10 tx/s and almost no stalls, the median of each class was within 1 ms before and after these changes, in two seeds.
+
+## What stands in the way of half
+
+The aim was half of the 3,384 writes, and 1,999 remain. No part of them has a cheap remedy.
+
+| Writes/s | For | What fewer would cost |
+|---|---|---|
+| 494 | Votes and proposals | Fewer blocks, and so a wait in each small collection |
+| 374 | Blocks and attestations to followers | Holding a partner's block until a fixed time would save about 75, and delay each read of it by up to 32 ms |
+| 285 | Row 0 | Over 200 blocks a second are awaited |
+| 268 | Announcements and their requests | A weaker guarantee; see below |
+| 197 | Batches and availability votes | A longer private period |
+| 158 | Attestations within the seat | Only the relay's attestation could go to all, which saves about 60. A faulty relay would then cost a timeout in each block |
+| 223 | Pings, acknowledgements, gossip and receipts | Later detection of slow nodes and lost messages |
+
+A filter's writes fell by 29% in row 0 and 34% in row 1. Row 0 still writes each release to all four orderers, 444 times a second, although only its origins have clients for it.
+The others measure the firewall's delay from it for flow control, so it was not deferred. These changes leave the executors' 2,100 writes as they were, since 1,800 of them are their exchange.
+
+In `many-collections`, the 600 tx/s of the small collections added 39.7 modelled cores before and 31.8 after, or **0.80 times as much, against an aim of 0.7**. Those committees have three to five members and
+one shard, so they had relays and no followers already. Two thirds of the rest is at the orderers.
+
 ## Announcements under overload
 
 An overload makes many reads overdue. Each of their voters and origins then requested announcements from every orderer of every member, which prolonged the overload. While a member requests a block interval,
@@ -67,3 +89,4 @@ The model stepped from 60,000 over 130,000 to 200,000 tx/s within 2 s, and staye
 | Voters relay their shards' announcements | 150 fewer | They are unsigned. A faulty voter and a faulty follower spoil two of four paths, so the leader would need three, and wait for any stalled pair |
 | A finalization delivers a shared block | 8 fewer per block | A company could not prove the commit after a power loss without its partners, and filters would verify 6 to 18 signatures |
 | Spending the gain on a private interval of at most 16 ms | Measured: 107 more writes, and 74 / 139 ms instead of 77 / 145 | The period then follows the notarizations, and the gain is near the noise |
+| A slow orderer stops being a primary sender once its peers report it | No effect in the model | An orderer that lost half of its time was not reported, since its peers also stalled |

@@ -39,7 +39,7 @@ const (
 // Deferrer is the Env of a node's BlockSenders in all collections. Streamed batches and unawaited deliveries
 // share their link's next write, and keep their order. An idle link defers nothing.
 //
-// The time of a deferred write depends on other collections. No state that an orderer announces may depend on it.
+// The time of a deferred write depends on other collections. An orderer must therefore announce a block without waiting for it.
 type Deferrer struct {
 	node.Env
 	// IsPrimarySender is set in an orderer. Its deliveries to any other filter are unawaited, unless it is that filter's source.
