@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// A batch is large from 1/largeBatchDivisor of the checkpoint interval, or 4 KiB by default.
-	largeBatchDivisor = 4096
+	// A batch is large if its submissions average 1/largeBatchDivisor of the checkpoint interval, or 4 KiB by default.
+	largeBatchDivisor     = 4096
+	maxCountedSubmissions = 32
 	// If the first omission after a repetition is repeated too, a backup link carries large batches for a period, which then doubles each time.
 	minBackupPeriod = 250 * time.Millisecond
 	maxBackupPeriod = 8 * time.Second

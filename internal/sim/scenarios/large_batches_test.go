@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -40,6 +41,26 @@ func TestEachNodeOfTheFirewallGetsOneCopyOfALargeBatch(t *testing.T) {
 		s.awaitMaxLatency(s.runLargePuts(collection, putCount))
 		nodeCount := s.Parameters.RowCount()*s.Parameters.RowCount() + s.Parameters.ExecutorCount()
 		s.requireTrue(*copyCount == putCount*nodeCount, "%d nodes got %d copies of %d batches", nodeCount, *copyCount, putCount)
+	})
+}
+
+// Twenty small submissions exceed the size of a large one.
+func TestBatchOfSmallSubmissionsComesFromEveryFilter(t *testing.T) {
+	runLargeBatchScenario(t, func(s *scenario, collection *ledger.Collection) {
+		s.startNodes()
+		s.AvoidedOrderers = s.Parameters.ListOrderers(firstCluster)[1:]
+		copyCounts := map[string]int{}
+		s.SendObservers = append(s.SendObservers, func(_, to ledger.NodeID, message *wire.Message) {
+			for _, batch := range append(slices.Clone(message.GetDelivery().GetShardBatches()), message.GetStreamedBatch().GetBatch()) {
+				if to == firstCluster.Executor(0) && len(batch) > 4<<10 {
+					copyCounts[string(batch)]++
+				}
+			}
+		})
+		s.awaitMaxLatency(s.runOpenLoad(collection, 10_000, 20*time.Millisecond))
+		s.runFor(100 * time.Millisecond)
+		counts := slices.Compact(slices.Collect(maps.Values(copyCounts)))
+		s.requireTrue(slices.Equal(counts, []int{s.Parameters.RowCount()}), "an executor got %v copies of the batches", counts)
 	})
 }
 
