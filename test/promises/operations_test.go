@@ -86,6 +86,9 @@ func (in *injector) updateNodes(company, directory string) {
 	harness.RunCommand(in.t, "dev", "apply", "--dir", in.Directory, updates)
 }
 
+// newCollection is the name of the collection that createCollection adds.
+const newCollection = "b+c"
+
 // createCollection creates b+c, and waits until the collections b and c have adopted it as a dependency.
 func (in *injector) createCollection(directory string) {
 	in.hasNewCollection = true
@@ -109,8 +112,8 @@ func (in *injector) createCollection(directory string) {
 	in.StartNodes(in.Nodes...)
 	for _, member := range members {
 		harness.WaitUntil(in.t, func() error {
-			if _, isAdopted := auditLog(in.t, in.Deployment, member, member).DependencyHeights["b+c"]; !isAdopted {
-				return fmt.Errorf("collection %s has not adopted b+c", member)
+			if _, isAdopted := auditLog(in.t, in.Deployment, member, member).DependencyHeights[newCollection]; !isAdopted {
+				return fmt.Errorf("collection %s has not adopted %s", member, newCollection)
 			}
 			return nil
 		})

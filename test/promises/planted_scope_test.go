@@ -55,6 +55,11 @@ func TestCheckerDetectsPlantedViolationsOfScopedIDs(t *testing.T) {
 		{"receipt with an unreadable new collection", promiseCompleteID, func(e example) {
 			e.calls["scoped"].Dependencies = e.calls["scoped"].Request.Credential.selectCheckedEntries(map[string]uint64{"a+b": 1, "0x01": 1})
 		}},
+		{"receipt with a new collection of other companies", promiseCompleteID, func(e example) {
+			each := e.calls["unscoped"]
+			each.Dependencies[newCollection] = 1
+			each.Dependencies = each.Request.Credential.selectCheckedEntries(each.Dependencies)
+		}},
 		{"query with an unreadable entry", promiseCompleteID, func(e example) { getVector(e, "scoped")["all"] = 7 }},
 		{"queries with only the author's entries", promiseCompleteID, func(e example) {
 			delete(getVector(e, "unscoped"), "all")

@@ -144,10 +144,13 @@ func newResult(status client.Status, reason client.Reason, operationIndex int, m
 	return result{status, reason, operationIndex, values, message[strings.LastIndex(message, " ")+1:], formatEvents(events...)}
 }
 
-// selectCheckedEntries drops the readable collections that are newer than the profiles, which the model lacks.
-// It keeps an unreadable one, which is a violation.
+// selectCheckedEntries drops the readable collections that are newer than the profiles, which the model lacks. A client shows
+// the ID of such a collection until it has learned its name. It keeps an unreadable one, which is a violation.
 func (c *credential) selectCheckedEntries(positions map[string]uint64) map[string]uint64 {
-	maps.DeleteFunc(positions, func(name string, _ uint64) bool { return strings.HasPrefix(name, "0x") && c.canRead(name) })
+	maps.DeleteFunc(positions, func(name string, _ uint64) bool {
+		isLearned := name == newCollection && slices.Contains(strings.Split(name, "+"), c.Company)
+		return (isLearned || strings.HasPrefix(name, "0x")) && c.canRead(name)
+	})
 	return positions
 }
 
