@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"pinegate.example/cordon/internal/executor/exchange"
 	"pinegate.example/cordon/internal/executor/release"
 	"pinegate.example/cordon/internal/executor/sessionkeys"
 	"pinegate.example/cordon/internal/executor/statesync"
@@ -68,6 +69,7 @@ func New(env node.Env, config *wire.NodeConfig, directory *ledger.Directory, sto
 		checkpointsByTag: map[ledger.Hash]taggedCheckpoint{},
 		sessions:         e.sessions, transfers: e.transfers, maintainer: e.maintainer,
 		quotas: newFirewallQuotas(directory.Parameters), siblingThrottle: peers.NewThrottle(env),
+		siblingSender: exchange.NewSender(env, directory.ShardCount),
 	}
 	var ids []uint64
 	for _, collection := range directory.Collections {

@@ -32,6 +32,7 @@ func init() {
 		{"Timing: a poll holds no release for a rival", "internal/filter/deadline/polls.go", "blockingGroups&^certifiedGroups != 0", "false"},
 		{"Timing: a rival's stall changes no poll", "internal/filter/deadline/polls.go", "slices.Min(outsideAges[:])", "slices.Max(outsideAges[:])"},
 		{"Timing: a partial fetch is paid for", "internal/filter/deadline/fetch.go", "s.bucket.reveal(&f.hasBody, hasBodies[keptCount])", "hasBodies[keptCount]"},
+		{"Deferred values: the next block ends the wait", "internal/executor/exchange/sender.go", "each.message.Collection == uint64(collection)", "false"},
 		{"A small block needs no source", "internal/stream/block_senders.go", " && link.loadedBytes > maxRedundantBytes", ""},
 		{"A lagging source of small blocks is replaced", "internal/filter/sources.go", "min(s.getNextHeight(), s.scoredHeight+1)", "s.getNextHeight()"},
 		{"Deferral: a partner's block waits", "internal/orderer/firewall.go", "return stream.Unawaited", "return stream.Awaited"},

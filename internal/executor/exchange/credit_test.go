@@ -40,7 +40,7 @@ func TestExecutedBlocksRaiseSiblingsRateByBoundedCredit(t *testing.T) {
 			network.AddHost(own.Executor(0), machine.Build)
 			network.RunFor(time.Millisecond)
 			storage := answeringStorage{countingStorage{test.readBytes, map[uint64]int{}}, make([]byte, test.answerBytes)}
-			e := New(machine.Env, parameters, &ledger.Collection{ID: 1}, own, storage, peers.NewThrottle(machine.Env), requestCount)
+			e := New(machine.Env, parameters, &ledger.Collection{ID: 1}, own, storage, peers.NewThrottle(machine.Env), NewSender(machine.Env, parameters.ShardCount), requestCount)
 			for range test.blockCount {
 				e.AddCredit(&plan.Block{Targets: 1 << 1}, [][]byte{1: make([]byte, test.pushBytes)}, test.keyCount, test.readBytes)
 			}

@@ -8,5 +8,6 @@
 //   - Values count only for the plan that they were loaded for: the first, or the one without revoked clients.
 //   - The memory for a sibling's values and requests is bounded per sibling, so a faulty one displaces no other.
 //   - No values are requested while a copy of them is in transit.
+//   - The messages to one shard keep their order, although Sender defers some.
 //   - All methods run on the event loop.
 package exchange

@@ -67,6 +67,7 @@ type Exchange struct {
 	cluster    ledger.ClusterID
 	storage    Storage
 	throttle   *peers.Throttle
+	sender     *Sender
 	// executors and siblings are indexed by shard and executor index.
 	executors [][]ledger.NodeID
 	siblings  [][]sibling
@@ -84,7 +85,7 @@ type Exchange struct {
 }
 
 // New returns the exchange of an executor of cluster that has executed the blocks through height.
-// All collections of an executor pass the same throttle.
+// All collections of an executor pass the same throttle and sender.
 func New(
 	env node.Env,
 	parameters ledger.Parameters,
@@ -92,11 +93,12 @@ func New(
 	cluster ledger.ClusterID,
 	storage Storage,
 	throttle *peers.Throttle,
+	sender *Sender,
 	height uint64,
 ) *Exchange {
 	e := &Exchange{
 		env: env, parameters: parameters, collection: collection, cluster: cluster, storage: storage, throttle: throttle.ShareRate(),
-		baseHeight: height, storedHeight: height, backoff: timing.Backoff{Initial: minTimeout, Max: maxTimeout},
+		sender: sender, baseHeight: height, storedHeight: height, backoff: timing.Backoff{Initial: minTimeout, Max: maxTimeout},
 	}
 	for shard := range parameters.ShardCount {
 		executors := parameters.ListExecutors(ledger.ClusterID{Company: cluster.Company, Shard: shard})
@@ -117,7 +119,8 @@ func (e *Exchange) findSibling(id ledger.NodeID) *sibling {
 }
 
 // StartRound pushes outgoing, which is indexed by shard, for a block whose shard section is executed.
-func (e *Exchange) StartRound(b *plan.Block, outgoing [][]byte) {
+// Unless isAwaited, the values wait briefly for other messages.
+func (e *Exchange) StartRound(b *plan.Block, outgoing [][]byte, isAwaited bool) {
 	e.round = b
 	for shard, executors := range e.executors {
 		if b.Targets.HasShard(shard) {
@@ -126,7 +129,11 @@ func (e *Exchange) StartRound(b *plan.Block, outgoing [][]byte) {
 			receivers := slices.DeleteFunc(slices.Clone(executors), func(id ledger.NodeID) bool {
 				return e.siblings[shard][id.Index()].lag.addValues(values.Height, len(values.Values), e.env.Now())
 			})
-			e.sendValues(values, receivers...)
+			if isAwaited {
+				e.sendValues(values, receivers...)
+			} else {
+				e.sender.deferMessage(e.wrapValues(values), shard, receivers)
+			}
 		}
 	}
 	if b.Sources != 0 {
@@ -137,12 +144,20 @@ func (e *Exchange) StartRound(b *plan.Block, outgoing [][]byte) {
 }
 
 func (e *Exchange) sendValues(values *wire.SliceValues, receivers ...ledger.NodeID) {
+	e.sender.sendMessage(e.wrapValues(values), receivers)
+}
+
+func (e *Exchange) wrapValues(values *wire.SliceValues) *wire.Message {
 	values.ExecutedHeight = e.storedHeight
-	e.sendMessage(&wire.ExecutorMessage{Body: &wire.ExecutorMessage_SliceValues{SliceValues: values}}, receivers...)
+	return e.wrapMessage(&wire.ExecutorMessage{Body: &wire.ExecutorMessage_SliceValues{SliceValues: values}})
 }
 
 func (e *Exchange) sendMessage(message *wire.ExecutorMessage, receivers ...ledger.NodeID) {
-	e.env.Send(&wire.Message{Collection: uint64(e.collection.ID), Body: &wire.Message_Executor{Executor: message}}, receivers...)
+	e.sender.sendMessage(e.wrapMessage(message), receivers)
+}
+
+func (e *Exchange) wrapMessage(message *wire.ExecutorMessage) *wire.Message {
+	return &wire.Message{Collection: uint64(e.collection.ID), Body: &wire.Message_Executor{Executor: message}}
 }
 
 // HandleValues stores a sibling's values, and reports whether they are for the current round.

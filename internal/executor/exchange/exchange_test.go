@@ -18,7 +18,7 @@ func TestValuesOfTheFirstPlanDoNotServeAReplannedBlock(t *testing.T) {
 	network, machine := simnet.New(1, parameters), &simnet.Script{}
 	network.AddHost(own.Executor(0), machine.Build)
 	network.RunFor(time.Millisecond)
-	e := New(machine.Env, parameters, &ledger.Collection{ID: 1}, own, nil, peers.NewThrottle(machine.Env), 0)
+	e := New(machine.Env, parameters, &ledger.Collection{ID: 1}, own, nil, peers.NewThrottle(machine.Env), NewSender(machine.Env, parameters.ShardCount), 0)
 	receiveValues := func(values string, isReplanned bool) {
 		for index := range 2 {
 			e.HandleValues(other.Executor(index), &wire.SliceValues{Height: 1, Values: []byte(values), Replanned: isReplanned})
@@ -27,7 +27,7 @@ func TestValuesOfTheFirstPlanDoNotServeAReplannedBlock(t *testing.T) {
 	receiveValues("first", false)
 	block := &plan.Block{Header: &ledger.Header{}, Cross: plan.Section{IsReplanned: true}, Sources: 1 << other.Shard}
 	block.Header.Height = 1
-	e.StartRound(block, nil)
+	e.StartRound(block, nil, true)
 	if e.FindMissingShards() != block.Sources {
 		t.Fatal("the values of the first plan were accepted")
 	}

@@ -25,7 +25,7 @@ func TestShardCatchesUpOnBacklogAboveItsBudget(t *testing.T) {
 		hosts = append(hosts, network.AddHost(cluster.Executor(0), machine.Build))
 		network.RunFor(time.Second)
 		exchanges = append(exchanges,
-			New(machine.Env, parameters, &ledger.Collection{ID: 1}, cluster, constantStorage(values), peers.NewThrottle(machine.Env), 0))
+			New(machine.Env, parameters, &ledger.Collection{ID: 1}, cluster, constantStorage(values), peers.NewThrottle(machine.Env), NewSender(machine.Env, parameters.ShardCount), 0))
 	}
 	source, target, link := exchanges[0], exchanges[1], network.LimitBandwidth(hosts[:1], hosts[1:], 4*valueBytes)
 	buildBlock := func(height uint64, sources, targets plan.ShardSet) *plan.Block {
@@ -46,17 +46,17 @@ func TestShardCatchesUpOnBacklogAboveItsBudget(t *testing.T) {
 		for target.FindMissingShards() == 0 {
 			target.DropThrough(nextHeight)
 			nextHeight++
-			target.StartRound(buildBlock(nextHeight, 1, 0), nil)
+			target.StartRound(buildBlock(nextHeight, 1, 0), nil, true)
 			target.RequestOverdueValues(buildBlock(nextHeight+preparedCount-1, 1, 0))
 		}
 	}
-	target.StartRound(buildBlock(nextHeight, 1, 0), nil)
+	target.StartRound(buildBlock(nextHeight, 1, 0), nil, true)
 	network.Isolate(hosts[0], simnet.PartitionSilent)
 	for height := uint64(1); height <= blockCount; height++ {
 		if height == backlogCount {
 			network.Heal()
 		}
-		source.StartRound(buildBlock(height, 0, 1<<1), [][]byte{1: values})
+		source.StartRound(buildBlock(height, 0, 1<<1), [][]byte{1: values}, true)
 		source.DropThrough(height)
 		source.SetStoredHeight(height)
 		network.RunFor(time.Second / 2)

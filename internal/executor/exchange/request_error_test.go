@@ -33,7 +33,7 @@ func TestOnlyDiskDamageInARequestStopsTheExecutor(t *testing.T) {
 		network, machine, storage := simnet.New(1, parameters), &simnet.Script{}, failingStorage{cause, new(0)}
 		network.AddHost(own.Executor(0), machine.Build)
 		network.RunFor(time.Millisecond)
-		e := New(machine.Env, parameters, &ledger.Collection{ID: 1}, own, storage, peers.NewThrottle(machine.Env), requestCount)
+		e := New(machine.Env, parameters, &ledger.Collection{ID: 1}, own, storage, peers.NewThrottle(machine.Env), NewSender(machine.Env, parameters.ShardCount), requestCount)
 		list := plan.LoadList{Keys: make([]plan.Key, 1), ListClientKeys: func() [][]plan.KeyUse { return nil }}
 		for height := range uint64(requestCount) {
 			e.HandleRequest(other.Executor(0), &wire.SliceRequest{Height: height, LoadList: list.Encode(func(int) bool { return true })})

@@ -39,7 +39,7 @@ func TestSiblingsRequestsShareOneRateAcrossCollections(t *testing.T) {
 			list := plan.LoadList{Keys: make([]plan.Key, cost.keyCount), ListClientKeys: func() [][]plan.KeyUse { return nil }}
 			encodedList := list.Encode(func(int) bool { return false })
 			for range collectionCount {
-				e := New(machine.Env, parameters, &ledger.Collection{ID: 1}, own, storage, throttle, requestCount)
+				e := New(machine.Env, parameters, &ledger.Collection{ID: 1}, own, storage, throttle, NewSender(machine.Env, parameters.ShardCount), requestCount)
 				for height := range uint64(requestCount) {
 					e.HandleRequest(other.Executor(0), &wire.SliceRequest{Height: height, Position: floodPosition, LoadList: encodedList})
 				}

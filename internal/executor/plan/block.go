@@ -63,6 +63,11 @@ func (b *Block) HasSubmissionTo(cluster ledger.ClusterID) bool {
 	return slices.ContainsFunc(b.Local.submissions, isToCluster) || slices.ContainsFunc(b.Cross.submissions, isToCluster)
 }
 
+// HasCrossSubmissionFrom reports whether a cluster of company replies to a submission of the cross section.
+func (b *Block) HasCrossSubmissionFrom(company ledger.CompanyID) bool {
+	return slices.ContainsFunc(b.Cross.submissions, func(entry Submission) bool { return entry.Source.GetReplyingCluster().Company == company })
+}
+
 // ExcludeRevoked returns the plan in which revoked clients declare no key and take no share. That is b itself if it has
 // none of them. isRevoked must describe the state before the block, which all shards have in common.
 func (b *Block) ExcludeRevoked(isRevoked RevokedFunc) *Block {

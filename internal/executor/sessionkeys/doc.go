@@ -2,7 +2,7 @@
 // which holds a collection's private key. docs/internals/keys.md describes the protocol.
 //
 // An executor sends its partial value of each new encapsulation to its peers, and normally combines all 2g+1 values
-// without a proof. If a committed block still waits after a short time, the executor requests values with proofs, of
+// without a proof. Until a committed block needs them, the values of several batches share a write. If a committed block still waits after a short time, the executor requests values with proofs, of
 // which g suffice beside its own.
 //
 // Invariants:

@@ -90,6 +90,7 @@ type Exchange struct {
 	cache   *simplelru.LRU[sessionID, cachedSession]
 
 	jobQueues map[ledger.CollectionID]*jobQueue
+	publisher *publisher
 }
 
 // New returns the Exchange of executor self, which has executorCount executors in its cluster.
@@ -106,6 +107,7 @@ func New(env node.Env, self ledger.NodeID, executorCount int) *Exchange {
 			x.peerIDs = append(x.peerIDs, id)
 		}
 	}
+	x.publisher = newPublisher(env, x.peerIDs)
 	return x
 }
 

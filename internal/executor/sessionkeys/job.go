@@ -54,8 +54,7 @@ func (x *Exchange) runJob(sessions []*pendingSession, involvesProof bool, work, 
 		return
 	}
 	x.env.NewTimer(func() {
-		isCommitted := slices.ContainsFunc(sessions, func(p *pendingSession) bool { return p.findRequester() != nil })
-		if !isCommitted {
+		if !isAnyCommitted(sessions) {
 			queue.addJob(job{len(sessions), work, done})
 			return
 		}

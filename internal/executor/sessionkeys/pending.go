@@ -49,6 +49,10 @@ func (p *pendingSession) findRequester() *Lease {
 	return nil
 }
 
+func isAnyCommitted(sessions []*pendingSession) bool {
+	return slices.ContainsFunc(sessions, func(p *pendingSession) bool { return p.findRequester() != nil })
+}
+
 // isPending reports whether pending is neither complete nor canceled.
 func (x *Exchange) isPending(pending *pendingSession) bool { return x.pending[pending.id] == pending }
 
@@ -80,9 +84,7 @@ func (x *Exchange) publishValues(key *Key, sessions []*pendingSession) {
 			}
 		}
 	}, func() {
-		for _, message := range messages {
-			x.env.Send(message, x.peerIDs...)
-		}
+		x.publisher.publishMessages(messages, isAnyCommitted(sessions))
 		for index, pending := range sessions {
 			pending.own = computed[index]
 			if pending.own == nil {
