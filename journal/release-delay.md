@@ -19,6 +19,8 @@ Cells are the stage's median / p99 in ms, as the mean of four seeds. *Killed* la
 
 The gain is in the steady state, where the buckets now stay at 28 to 99% instead of 8 to 24%. **A bucket that is forced down to 150 bits is no better than before.**
 
+**In the first 25 s after a start, the new policy is no better.** Over 30 seeds the healthy stage took 35 / 70 ms against 33 / 57, and left row 1 with 809 bits against 851. Each rise of the delay waits for about 100 bits of evidence.
+
 ## The design
 
 **Decide in secret, and pay only for the decision.** The proof allows any function of the certification times as the argument of a question. The filter therefore computes what every delay would have cost,
@@ -44,11 +46,12 @@ Cells are the stage's median in ms from second 150 to 450, as the mean of five s
 - A single outage of 2 s raised the delay to 2.9 s when bits were short. One sample now counts for at most 20 bits.
 - **Covering every latency kept a lagging company from catching up.** Each shard's certifications waited for the other shard's delayed checkpoints, so the delays justified each other at 1.3 s.
   While its bucket is over half full, a filter now polls instead, the sooner if a collection's window is half full.
+- A period with several short misses counted as one, so the delay rose late. Counting its actual price saved 60 to 100 bits in the first 25 s. Rising to the highest regret, instead of 85% of it, saved 90 more but cost 4 ms.
 - A model-written review found that the review's running time, up to 1.5 ms with 450 collections, preceded the socket write of its tick. It now has its own timer, and no logarithm in its inner loop.
 
 ## Overload
 
-`TestBothRowsRecoverFromOverloadThatDrainsTheirBuckets` raises the latency to 6 s. Over 40 runs with ten seeds, from 6 s after the executors have recovered, the median release waited for 30 to 218 ms.
+`TestBothRowsRecoverFromOverloadThatDrainsTheirBuckets` raises the latency to 6 s. Over 40 runs with ten seeds, from 6 s after the executors have recovered, the median release waited for 30 to 232 ms.
 In two runs, both from 100 bits, one waited for 6 and 14 s. The earlier policy had 58 to 148 ms, and 7 s in one of 28 runs. **The overload still costs about 500 bits.**
 
 ## What remains

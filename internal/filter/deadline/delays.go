@@ -114,10 +114,10 @@ func revealLevel(bits *bucket, isChanged *predictor, current, secret level) leve
 }
 
 // reviewLevels ends the estimator's period, and pays to make its choices public.
-func (t *delayTable) reviewLevels(bits *bucket, now time.Time) {
+func (t *delayTable) reviewLevels(bits *bucket, periodBits float64, now time.Time) {
 	e := &t.estimator
 	t.ceiling = ceilingLevel + level(ceilingLevelsPerFill*max(ceilingFill-bits.balance/bits.capacity, 0))
-	e.endPeriod(t.shared, t.own, computeLatencyPrice(bits), now)
+	e.endPeriod(t.shared, t.own, periodBits, computeLatencyPrice(bits), now)
 	if next := revealLevel(bits, &t.isSharedChanged, t.shared, e.chooseSharedLevel(t.shared, t.getChangeRule(bits, t.shared))); next != t.shared {
 		t.setSharedLevel(next)
 	}

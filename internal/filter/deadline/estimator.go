@@ -57,21 +57,21 @@ func newEstimator(groups []groupSet) estimator {
 func (c *collectionAges) getLongest() time.Duration { return c.ages[len(c.ages)-1] }
 
 // endPeriod adds the period's samples to the tables.
-func (e *estimator) endPeriod(shared level, own []level, price latencyPrice, now time.Time) {
+func (e *estimator) endPeriod(shared level, own []level, spentBits float64, price latencyPrice, now time.Time) {
 	if levelDelays[shared] > minLongDelay || e.overloadedAt.After(now) {
 		e.overloadedAt = now
 	}
 	var active []*collectionAges
-	totalCount, isAnyWaiting, commonAge := 0, false, time.Duration(0)
+	totals, isAnyWaiting, commonAge := periodTotals{spentBits: spentBits}, false, time.Duration(0)
 	for index := range e.collections {
 		c := &e.collections[index]
 		if isAnyWaiting = isAnyWaiting || c.isWaiting; len(c.ages) > 0 {
 			slices.Sort(c.ages)
-			active, totalCount = append(active, c), totalCount+len(c.ages)
+			active, totals.releaseCount = append(active, c), totals.releaseCount+len(c.ages)
 		}
 	}
 	if len(active) > 0 {
-		commonAge = e.sampleGroups(excludeOutliers(active), totalCount, shared, price, now)
+		commonAge = e.sampleGroups(excludeOutliers(active), totals, shared, price, now)
 	} else if isAnyWaiting {
 		for index := range e.groups {
 			e.groups[index].repeatSample(e.findPendingAge(&e.groups[index], shared), shared, price, now)
@@ -80,10 +80,10 @@ func (e *estimator) endPeriod(shared level, own []level, price latencyPrice, now
 	for index := range e.collections {
 		c, current := &e.collections[index], max(shared, own[index])
 		if len(c.ages) > 0 {
-			s := newSample(c.ages, totalCount, current)
+			s := newSample(c.ages, periodTotals{releaseCount: totals.releaseCount}, current)
 			// A stall of many collections concerns the shared delay, and so do the last releases of an overload.
 			s.canRaise = (commonAge <= levelDelays[shared] || s.longest > outlierFactor*commonAge) && now.Add(-s.longest-reviewPeriod).After(e.overloadedAt)
-			s.share, s.pendingAge = float64(len(c.ages))/float64(totalCount), c.pendingAge
+			s.share, s.pendingAge = float64(len(c.ages))/float64(totals.releaseCount), c.pendingAge
 			c.addSample(s, current, price, now)
 		} else if c.isWaiting && own[index] > 0 {
 			c.repeatSample(0, current, price, now)
@@ -100,7 +100,7 @@ func excludeOutliers(active []*collectionAges) []*collectionAges {
 }
 
 // sampleGroups returns the longest age that remains after the exclusion of any one group.
-func (e *estimator) sampleGroups(active []*collectionAges, totalCount int, shared level, price latencyPrice, now time.Time) (commonAge time.Duration) {
+func (e *estimator) sampleGroups(active []*collectionAges, totals periodTotals, shared level, price latencyPrice, now time.Time) (commonAge time.Duration) {
 	commonAge = math.MaxInt64
 	var ages []time.Duration
 	for index := range e.groups {
@@ -115,7 +115,7 @@ func (e *estimator) sampleGroups(active []*collectionAges, totalCount int, share
 			}
 		}
 		slices.Sort(ages)
-		s := newSample(ages, totalCount, shared)
+		s := newSample(ages, totals, shared)
 		if s.canRaise, commonAge = hasOthers, min(commonAge, s.longest); !hasOthers {
 			commonAge = 0
 		}

@@ -45,6 +45,8 @@ const (
 	baseMissBits, missBitsPerOctave, maxMissOctaves = 3, 2.6, 6
 	// The cost is multiplied by standingWeight if nearly all releases miss, and by drainWeight while a backlog shrinks.
 	standingWeight, drainWeight = 2.5, 0.25
+	// A period with a longest age of up to maxFrequentMissRatio delays may have had several misses, and counts with its actual price.
+	maxFrequentMissRatio = 4
 	// A delay that equals a sample's longest age is assumed to miss with about nearMissWeight, and one twice as far above its median never.
 	nearMissWeight = 0.5
 	// The wait beyond the median age counts in units of that age plus excessScale, up to maxExcessScale.
@@ -59,8 +61,8 @@ const (
 	// therefore has at most firstFallLevels, and each further one fallGrowth times the last.
 	minLongDelay                = 200 * time.Millisecond
 	firstFallLevels, fallGrowth = 3, 3
-	// With few bits, a delay falls by at most maxShortageFallLevels, and keeps twice the usual distance from the median age.
-	maxShortageFallLevels = 6 * levelsPerOctave
+	// With few bits, a delay falls no lower than minShortageDelay, and keeps twice the usual distance from the median age.
+	minShortageDelay = 100 * time.Millisecond
 )
 
 // latencyPrice is what a filter would pay for a shorter delay, in bits per second.
@@ -83,13 +85,21 @@ type sample struct {
 	canRaise bool
 }
 
-// newSample takes ascending ages, and the number of releases of all collections.
-func newSample(ages []time.Duration, totalCount int, current level) sample {
+// periodTotals describes a review period of all collections.
+type periodTotals struct {
+	releaseCount int
+	spentBits    float64
+}
+
+// newSample takes ascending ages, and the totals of their period.
+func newSample(ages []time.Duration, totals periodTotals, current level) sample {
 	s := sample{median: ages[(len(ages)-1)/2], longest: ages[len(ages)-1], share: 1, canRaise: true}
 	s.medianLevel = findLevel(s.median)
-	s.missBits = baseMissBits + missBitsPerOctave*min(math.Log2(float64(totalCount)), maxMissOctaves)
+	s.missBits = baseMissBits + missBitsPerOctave*min(math.Log2(float64(totals.releaseCount)), maxMissOctaves)
 	if len(ages) > 1 && ages[len(ages)/8] > levelDelays[current] {
 		s.missBits *= standingWeight
+	} else if s.longest > levelDelays[current] && s.longest < maxFrequentMissRatio*levelDelays[current] {
+		s.missBits = max(s.missBits, min(totals.spentBits, standingWeight*s.missBits))
 	}
 	return s
 }
@@ -183,7 +193,7 @@ func (t *regretTable) chooseLevel(current level, rule changeRule) level {
 	case best > current && isGrowing && (best <= current+levelsPerOctave || t.sampledAt.Sub(t.changedAt) < maxSampleDuration):
 		return min(best+overshootLevels, maxLevel)
 	case best < current && rule.needsMargin:
-		return min(max(findLevel(2*levelDelays[best]-t.last.median), best, current-maxShortageFallLevels), current-1)
+		return min(max(findLevel(max(2*levelDelays[best]-t.last.median, minShortageDelay)), best), current-1)
 	case best < current && rule.lowersInSteps && t.last.share > 0.5 && levelDelays[current] > minLongDelay:
 		return max(best, current-max(-t.lastChange*fallGrowth, firstFallLevels))
 	}
