@@ -70,7 +70,12 @@ func (p *pipeline) startPlanning(header *ledger.Header, prepared *prepare.Block)
 	p.planningJobCount++
 	var unmetDependencies []int
 	for index, position := range header.DependencyPositions {
-		if isNext && !p.supersets[header.Dependencies[index]].hasReached(position) {
+		dependency := p.supersets[header.Dependencies[index]]
+		if dependency != nil && position > dependency.readPosition {
+			dependency.readPosition = position
+			p.siblingSender.FlushCollection(header.Dependencies[index])
+		}
+		if isNext && !dependency.hasReached(position) {
 			unmetDependencies = append(unmetDependencies, index)
 		}
 	}
