@@ -1,13 +1,13 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"database/sql"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -36,9 +36,10 @@ type progress struct {
 
 // batch is the content of one SQL transaction. Its lists hold the columns of each row in turn.
 type batch struct {
-	collection, prefix                       string
-	records                                  map[string]client.Value
-	history, transactions, events, eventKeys []any
+	collection, prefix string
+	// history has every version, with encoded keys.
+	history                         []client.Record
+	transactions, events, eventKeys []any
 	// purges has the position through which each key is purged.
 	purges    map[string]uint64
 	byteCount int
@@ -47,7 +48,7 @@ type batch struct {
 }
 
 func newBatch(source Source) *batch {
-	return &batch{collection: source.Query.Collection, prefix: source.Prefix, records: map[string]client.Value{}, purges: map[string]uint64{}}
+	return &batch{collection: source.Query.Collection, prefix: source.Prefix, purges: map[string]uint64{}}
 }
 
 func isText(data string) bool { return utf8.ValidString(data) && !strings.Contains(data, "\x00") }
@@ -73,7 +74,7 @@ func (b *batch) appendVersion(arguments []any, key string, value client.Value) [
 
 func (b *batch) addRecord(record client.Record) {
 	key := encodeName(record.Key)
-	b.records[key], b.history = record.Value, b.appendVersion(b.history, key, record.Value)
+	b.history = append(b.history, client.Record{Key: key, Value: record.Value})
 	b.byteCount += rowChargeBytes + len(key) + len(record.Data)
 }
 
@@ -143,16 +144,23 @@ func (d *Database) commitBatch(ctx context.Context, b *batch, previous, next pro
 }
 
 func (d *Database) prepareBatch(ctx context.Context, b *batch) (statements []boundStatement, _ error) {
-	var written, deleted, purged []any
+	var written, deleted, history, purged []any
 	for key, position := range b.purges {
 		// PostgreSQL takes a parameter in VALUES for text.
 		purged = append(purged, b.collection, key, strconv.FormatUint(position, 10))
 	}
-	for _, key := range slices.Sorted(maps.Keys(b.records)) {
-		if value := b.records[key]; value.Exists {
-			written = b.appendVersion(written, key, value)
-		} else {
-			deleted = append(deleted, b.collection, key)
+	// Rows in the order of the indexes visit each of their pages once.
+	slices.SortFunc(b.history, func(a, b client.Record) int {
+		return cmp.Or(strings.Compare(a.Key, b.Key), cmp.Compare(a.Position, b.Position))
+	})
+	for index, version := range b.history {
+		start := len(history)
+		switch history = b.appendVersion(history, version.Key, version.Value); {
+		case index+1 < len(b.history) && b.history[index+1].Key == version.Key:
+		case version.Exists:
+			written = append(written, history[start:]...)
+		default:
+			deleted = append(deleted, b.collection, version.Key)
 		}
 	}
 	for _, statement := range []struct {
@@ -163,7 +171,7 @@ func (d *Database) prepareBatch(ctx context.Context, b *batch) (statements []bou
 		{"INSERT INTO cordon_records VALUES %s ON CONFLICT (collection, key) DO UPDATE " +
 			"SET position = excluded.position, value = excluded.value, binary_value = excluded.binary_value", 5, written},
 		{"DELETE FROM cordon_records WHERE (collection, key) IN (SELECT * FROM (VALUES %s) AS deleted)", 2, deleted},
-		{"INSERT INTO cordon_history VALUES %s", 5, b.history},
+		{"INSERT INTO cordon_history VALUES %s", 5, history},
 		{"INSERT INTO cordon_transactions VALUES %s", 6, b.transactions},
 		{"INSERT INTO cordon_events VALUES %s", 6, b.events},
 		{"INSERT INTO cordon_event_keys VALUES %s ON CONFLICT DO NOTHING", 3, b.eventKeys},

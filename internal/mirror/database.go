@@ -166,8 +166,9 @@ func (d *Database) openSQLite(path string) error {
 	}
 	// A power loss can then undo the last SQL transactions, with their progress.
 	// The cache and the log each hold 256 MiB, so that a page of an index is copied to the file once for several batches.
+	// A statement saves each page before it changes it, which takes a fifth of the time unless that journal is in memory.
 	const settings = "_pragma=busy_timeout(60000)&_pragma=journal_mode(WAL)&_pragma=synchronous(NORMAL)&_txlock=immediate" +
-		"&_pragma=cache_size(-262144)&_pragma=wal_autocheckpoint(65536)"
+		"&_pragma=cache_size(-262144)&_pragma=wal_autocheckpoint(65536)&_pragma=temp_store(MEMORY)"
 	if d.connections, err = sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path, RawQuery: settings}).String()); err == nil {
 		d.eraser = &sqliteEraser{connections: d.connections}
 		d.eraser.checkpointer, err = sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path}).String())

@@ -48,7 +48,7 @@ func (e *sqliteEraser) erasePurgedValues(ctx context.Context, mayPostpone bool) 
 		return time.After(e.nextAttemptAt.Sub(startedAt)), nil
 	}
 	if pendingID > e.vacuumedID {
-		if _, err := e.connections.ExecContext(ctx, "VACUUM"); err != nil {
+		if _, err := e.connections.ExecContext(ctx, "PRAGMA temp_store = FILE; VACUUM; PRAGMA temp_store = MEMORY"); err != nil {
 			return nil, err
 		}
 		e.vacuumedID = pendingID

@@ -13,7 +13,7 @@ import (
 // VACUUM copies the database to the same kind of file as a temporary table, which stays open.
 func TestTemporaryFilesStayBesideTheDatabase(t *testing.T) {
 	d, _, logPath := openWithPendingErasure(t)
-	require.Value(d.connections.Exec("PRAGMA temp.cache_size = 10; CREATE TEMP TABLE padding AS SELECT randomblob(1000000)"))
+	require.Value(d.connections.Exec("PRAGMA temp_store = FILE; PRAGMA temp.cache_size = 10; CREATE TEMP TABLE padding AS SELECT randomblob(1000000)"))
 	var paths []string
 	for _, descriptor := range require.Value(filepath.Glob("/proc/self/fd/*")) {
 		if path, _ := os.Readlink(descriptor); strings.HasSuffix(path, " (deleted)") {
