@@ -31,6 +31,39 @@ the reader and the proxy shared four cores of a busy machine. The writers have n
 The aim was 1.25 times the writers' p99. The feed met it in two runs of three. The other readers missed it, and this setting cannot tell how much of that is their own use of the four cores.
 While a test suite shared those cores, the mirror reached only 7,800 and 14,600 records a second.
 
+## On separate machines
+
+[The machines](large-state-trial.md#readers) ran a whole cluster with f=g=h=1. A phase lasted 8 to 25 s, and the ratio is to the mean p99 of the nearest phases without a reader, before and after.
+Those had a p99 of 56 to 119 ms, since the filters' delay follows the latest stall for tens of seconds. **A single ratio is therefore uncertain by about 0.3.** The histories passed their check.
+
+| Reader | Records/s | Writers' p99, as a ratio |
+|---|---|---|
+| Feed, ranges 10 ms apart | It kept up | 1.44, 1.15, 1.30, 0.96 |
+| **Feed, ranges spread over the round trip** (chosen) | It kept up | 1.75, 1.10, 0.71, 1.40 |
+| Feed, spread ranges of a third of the size | It kept up in two of three phases | 2.43, 1.13, 0.72 |
+| The gateway's feed | 28,000, and with the spread it kept up twice | 1.42; with the spread 0.92 and 0.84 |
+| Scan | 37,300 | 1.09 |
+| Export | 26,600, estimated from its bytes | 1.14 |
+| The mirror's snapshot | 41,400 | 1.07 |
+| The SQLite mirror, following | 24,200, 23,700 and 21,300 | 1.08, 0.73, 1.18 |
+
+The median of the 11 phases with a feed at the final or the earlier page size is 1.15. The runs cannot tell the spread from its absence. It stays because it bounds the pages of one block, at the price of up to a round trip of lag.
+
+### The SQLite mirror
+
+Each random key changes a page of two indexes, which SQLite writes to its log and then to its file. `BenchmarkRandomInserts` commits 800,000 such records. These are single runs.
+
+| Change | Records/s | Machine |
+|---|---|---|
+| Batches of 4 MiB | 22,800 | The reader's |
+| Batches that grow to 16 MiB while the database is behind | 37,500 | |
+| And a cache of 256 MiB, and a log of 512 | 46,200 | |
+| The same with a log of 256 MiB, as in the last two phases above | 36,600 | Four cores of a busy one |
+| And rows in key order, with the statement journal in memory | 51,700 | |
+
+`INSERT OR FAIL` avoids that journal and gave 57,800, but would also override the conflict clauses in users' triggers.
+With every change, a mirror on the busy machine kept up with 30,000 inserts a second for 30 s with its file in memory, and took 23,400 on the shared disk, whose syncs it awaited. That build did not run on separate machines.
+
 ## Wrong guesses
 
 - A scan stayed at 41,000 records a second, and we blamed the order of the requests. Sending the page with the split keys first gained nothing by itself. That page was full, while the SDK reserved the size of the

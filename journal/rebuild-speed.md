@@ -23,8 +23,21 @@ The load itself takes about 0.3 cores of each peer. There is one receiver, so it
 The receiver spends about 11 ms of CPU time per MB of block records, and 3.5 per MB of genesis. On two cores the 4.1 GB therefore need 18 s. A link of 210 MB/s needs 20 s.
 The best run took twice that, and the worst 3 times its own limit. The receiver's time is 23% merging and writing runs, 21% sorting memtables, 20% storing the records, 15% their digests and 15% the network.
 
-What stands in the way: one peer sends all block records, one page at a time, because only the page before says where the next begins. Requests for fixed ranges of heights from both peers
-would overlap those waits. With a retention, a transfer still fetches the records twice, and that was not measured.
+One peer sent all block records, one page at a time. [The trial on separate machines](large-state-trial.md#where-the-rebuilds-time-goes) has the table after the changes below.
+
+## Ranges of heights, and a list of steps
+
+| Change | Gain |
+|---|---|
+| Request 8 ranges of heights at once, from all peers | On separate machines, block records arrive at 100 to 115 MB/s, and the receiver's cores are then the limit. The earlier code did not run there |
+| A peer asks its disk for the MiB before the requested record, since the kernel reads ahead only in ascending order | Not measured by itself |
+| With a retention, take the ends of its steps from the peers if all agree | Each record is fetched once instead of twice, as `TestRebuildWithRetentionFetchesRecordsOnceIfPeersAgree` counts. The time was not measured |
+
+| Not built | Why |
+|---|---|
+| Keep the first pass in temporary files | It saves the peers' work, but the receiver still makes two passes in turn |
+| Accept the list of steps from g+1 peers | The list also says that no peer has an earlier block, which needs all of them |
+| Serve a snapshot through the external sort | The peer would read its whole log before the first chunk, and a snapshot is fetched only if that log is four times larger. Bases are stored in key order |
 
 ## What each change gained
 
