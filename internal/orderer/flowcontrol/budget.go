@@ -75,10 +75,10 @@ func (b *Budget) startProbe() {
 	}
 }
 
-// noteRelease omits the private collection while other members would see the request that its load causes.
+// noteRelease omits a late release of the private collection while other members would see the request that its load causes.
 func (b *Budget) noteRelease(released owedBlock, isShared bool, now time.Time) {
-	if isShared || timing.GetRemaining(activityTimeout+MaxInterval, b.sharedActiveAt, now) == 0 {
-		b.firewallDelay, b.releasedAt = released.getDelay(now), now
+	if delay := released.getDelay(now); isShared || delay == 0 || timing.GetRemaining(activityTimeout+MaxInterval, b.sharedActiveAt, now) == 0 {
+		b.firewallDelay, b.releasedAt = delay, now
 	}
 }
 

@@ -236,3 +236,19 @@ func TestOnlyAFirewallThatDelaysAllSharedCollectionsCausesARequest(t *testing.T)
 		})
 	}
 }
+
+// A partner's expensive calls delay only the shared collection. Fewer private blocks would not help it.
+func TestPunctualPrivateCollectionIsNotPacedForALateSharedOne(t *testing.T) {
+	b, env := newTestBudget()
+	addSchedules(b, 1, partnerCluster.Company)
+	for index := range 100 {
+		b.noteRelease(owedBlock{deliveredAt: env.now.Add(-time.Second)}, true, env.now)
+		if index%5 == 0 {
+			b.noteRelease(owedBlock{deliveredAt: env.now.Add(-maxUnloadedLatency)}, false, env.now)
+		}
+		runProbe(b, b.schedules, probePeriod, 0)
+	}
+	if b.controller.step > 0 {
+		t.Errorf("the measurement is %v, expected 0", b.controller.step.getInterval())
+	}
+}
