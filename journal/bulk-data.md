@@ -36,7 +36,7 @@ Storing it took 1.6 s. On a cluster with f=g=h=0, one run stored 1 GiB in 16 s w
 Two combinations failed, and each has a subtest of `TestLoadsAndFiles`:
 
 - **A repeated put after a purge stored the content again.** Only its last transaction met the idempotency key, so the chunks reached the history and the feed under a new upload. A put of several chunks now looks up its outcome first.
-  A purge that completes between that lookup and the next transaction, with a first attempt that was still in flight, remains possible; purging again erases the copy.
+  It looks again once its upload is open, since a first attempt that was still in flight can commit and be purged in between. Any later purge finds the open upload.
 - **A loaded export had only damaged files.** A read refused chunks that were newer than their manifest, and a load writes them in the order of keys. The sizes and the digest now decide alone.
 
 One user's 32 slow uploads also took every transfer slot of a gateway. A user now gets half of the slots in each collection. Slots are not evicted, so slow uploads to two collections can still take all.

@@ -120,17 +120,26 @@ func (r *chunkReader) readChunk() ([]byte, error) {
 	return chunk.Bytes(), err
 }
 
-// putChunksOnce is putChunks, unless the idempotency key has an outcome. It then only reads chunks to their end,
+// putChunksOnce opens u and calls putChunks, unless the idempotency key has an outcome. It then only reads chunks to their end,
 // since a purge may have erased that content. mayBeOpen is false if it has sent nothing.
 func (w writer) putChunksOnce(ctx context.Context, u filelayout.Upload, first []byte, chunks *chunkReader) (mayBeOpen bool, _ error) {
 	hasOutcome, err := w.hasOutcome(ctx)
 	if err == nil && !hasOutcome {
-		return true, w.putChunks(ctx, u, first, chunks)
+		// The first attempt may commit and be purged until u is open. A later purge finds u.
+		if _, err = w.Submit(ctx, "", client.Put(u.FormatStateKey(), filelayout.OpenState.Encode())); err == nil {
+			hasOutcome, err = w.hasOutcome(ctx)
+		}
+		if err == nil && !hasOutcome {
+			return true, w.putChunks(ctx, u, first, chunks)
+		}
+		if mayBeOpen = true; err == nil {
+			err = w.deleteUpload(ctx, u, filelayout.State{Stage: filelayout.StageOpen})
+		}
 	}
 	for chunk := first; err == nil && len(chunk) == chunkBytes; {
 		chunk, err = chunks.readChunk()
 	}
-	return false, err
+	return mayBeOpen, err
 }
 
 func (w writer) hasOutcome(ctx context.Context) (bool, error) {
@@ -146,11 +155,8 @@ func (w writer) hasOutcome(ctx context.Context) (bool, error) {
 	return err == nil && len(outcome.Executions) > 0, err
 }
 
-// putChunks opens u, and stores first and the rest of chunks.
+// putChunks stores first and the rest of chunks while u is open.
 func (w writer) putChunks(ctx context.Context, u filelayout.Upload, first []byte, chunks *chunkReader) (err error) {
-	if _, err := w.Submit(ctx, "", client.Put(u.FormatStateKey(), filelayout.OpenState.Encode())); err != nil {
-		return err
-	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxPendingChunks)
 	for index, next := 0, first; len(next) > 0 && err == nil; index++ {

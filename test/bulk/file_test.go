@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -10,8 +11,10 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/client/attachment"
@@ -237,6 +240,39 @@ func (d *deployment) testRepeatedPutStoresNoPurgedContent(t *testing.T) {
 			if records := d.scanRecords(t, key, &position); len(records) > 0 {
 				t.Fatalf("the repetition of %d bytes has stored %d records at position %d, after the purge at %d", size, len(records), position, purgePosition)
 			}
+		}
+	}
+}
+
+// stepContext calls beforeStep with the number of each request, from 1, for which attachment derives its timeout.
+type stepContext struct {
+	context.Context
+	stepCount  atomic.Int32
+	beforeStep func(step int32)
+}
+
+func (c *stepContext) Deadline() (time.Time, bool) {
+	c.beforeStep(c.stepCount.Add(1))
+	return c.Context.Deadline()
+}
+
+// The first attempt commits and is purged between two of the repetition's first requests.
+func (d *deployment) testConcurrentRepetitionStoresNoPurgedContent(t *testing.T) {
+	purger := harness.OpenClient(t, d.purgerPath)
+	for _, purgeStep := range []int32{2, 3} {
+		key, content, purgePosition := fmt.Sprint("overtaken", purgeStep), drawContent(chunkBytes+10), uint64(0)
+		ctx := &stepContext{Context: newContext(t), beforeStep: func(step int32) {
+			if step == purgeStep {
+				require.Value(d.putFile(t, key, "upload", bytes.NewReader(content)))
+				purgePosition = require.Value(purger.Submit(newContext(t), newPurge(key))).FilesPurgedAt
+			}
+		}}
+		options := attachment.Options{Collection: collection, Key: key, IdempotencyKey: "upload", Timeout: time.Minute}
+		if _, err := attachment.Put(ctx, d.client, options, bytes.NewReader(content)); err == nil || purgePosition == 0 {
+			t.Fatalf("with a purge at position %d before step %d, the repetition returned %v, expected an error", purgePosition, purgeStep, err)
+		}
+		for position := require.Value(d.client.GetPosition(newContext(t), collection)); position >= purgePosition; position-- {
+			d.requireChunkCount(t, key, &position, 0)
 		}
 	}
 }

@@ -44,6 +44,7 @@ func TestLoadsAndFiles(t *testing.T) {
 	t.Run("damaged file", d.testDamagedFileIsDetected)
 	t.Run("purge", d.testPurgeErasesEveryUpload)
 	t.Run("repeated put after a purge", d.testRepeatedPutStoresNoPurgedContent)
+	t.Run("purge during a repeated put", d.testConcurrentRepetitionStoresNoPurgedContent)
 	t.Run("repetitions after the retention", d.testRepetitionsAfterRetention)
 }
 
