@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"strings"
 	"testing"
 
 	"filippo.io/age"
@@ -20,5 +21,22 @@ func TestIdentityIgnoresSurroundingSpace(t *testing.T) {
 	identity := require.Value(age.GenerateX25519Identity())
 	if _, err := parseIdentity("identity.txt", []byte("# comment\n  \n"+identity.String()+"  \r\n")); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestPromptedPassphraseNeedsLengthAndRepetition(t *testing.T) {
+	for answers, expected := range map[[2]string]string{
+		{"correct horse", "correct horse "}: "",
+		{"correct horse", "correct house"}:  "the two passphrases differ",
+		{"short     ", "short     "}:        "at least 10 characters",
+	} {
+		promptCount := 0
+		_, err := chooseNewPassphrase(Secrets{Prompt: func(string) (string, error) {
+			promptCount++
+			return answers[promptCount-1], nil
+		}}, t.TempDir())
+		if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
+			t.Errorf("the answers %q gave the error %v, expected %q", answers, err, expected)
+		}
 	}
 }
