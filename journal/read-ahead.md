@@ -33,7 +33,7 @@ While a test suite shared those cores, the mirror reached only 7,800 and 14,600 
 
 ## On separate machines
 
-[The machines](large-state-trial.md#readers) ran a whole cluster with f=g=h=1. A phase lasted 8 to 25 s, and the ratio is to the mean p99 of the nearest phases without a reader, before and after.
+[The machines](large-state-trial.md#readers) ran a whole cluster with f=g=h=1. The writes were inserts, but overwrites in most phases with a feed. A phase lasted 8 to 25 s, and the ratio is to the mean p99 of the nearest phases without a reader, before and after.
 Those had a p99 of 56 to 119 ms, since the filters' delay follows the latest stall for tens of seconds. **A single ratio is therefore uncertain by about 0.3.** The histories passed their check.
 
 | Reader | Records/s | Writers' p99, as a ratio |

@@ -3,7 +3,7 @@
 
 A node's machine preloads and starts its node, and prints its use of resources once a second. With --empty-at, the first
 executor loses its data directory during the load. The first generator offers the load, and then reports and checks it.
-The last machine runs a reader of readers.py in each phase that has its name.
+The last machine runs a reader of readers.py in each phase that has its name, as in readers.json.
 """
 import argparse
 import json
