@@ -34,7 +34,7 @@ var dependentPackages = map[string][]string{
 	"internal/executor/plan":      {"internal/executor", "internal/sim/scenarios"},
 	"internal/executor/prepare":   {"internal/executor", "internal/sim/scenarios"},
 	"internal/executor/release":   {"internal/executor", "client", "test/users", "internal/sim/scenarios"},
-	"internal/executor/statesync": {"internal/executor"},
+	"internal/executor/statesync": {"internal/executor", "internal/sim/scenarios"},
 	"internal/storage/files":      {"internal/storage/batchlog"},
 	"internal/lanes":              {"internal/orderer/mempool"},
 	"internal/orderer":            {"internal/sim/scenarios", "internal/sim"},
