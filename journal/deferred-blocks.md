@@ -39,6 +39,8 @@ Its measured gain was also small, and three simulated scenarios failed with it, 
 - **Half of the awaited copies are deferred too.** Each filter of row 0 gets two at once, from different orderers than its peer. Row 1 takes the first of both filters, and so still the first of all four orderers.
 - **Streamed batches use the same mechanism,** in filters too. They used to wait for their own collection's next delivery, and so caused a write of their own in a sparse collection.
 
+With one filter of row 0 stalled for 90% of the time, only two orderers reach the other at once. In the model, the private p99 was then 202 ms, and 200 if all four did.
+
 A filter replaces a source that is later than another orderer. A source may defer a block that another link has just carried, so a small block without replies is no evidence for that.
 
 ## What an awaited block needs

@@ -81,6 +81,19 @@ The model stepped from 60,000 over 130,000 to 200,000 tx/s within 2 s, and staye
 | Before | 3,154; 4,394 | 4,053 / 5,882, and 7% had no receipt 5 s later | 2,539 / 4,715 |
 | After | 926; 2,637 | 1,590 / 2,551 | 569 / 1,825 |
 
+## The first use of 1,000 collections
+
+An executor listed its whole data directory at each collection's first write, which was two thirds of a hub executor's profile. It now does so only if the listing at its start had a table outside the manifest.
+Thirteen companies at f=g=h=0 ran as processes on four cores of a busy machine, and read each of 1,000 collections once through each member. The three programs alternated twice.
+
+| Program | The 4,814 reads | The hub executor's CPU time, s |
+|---|---|---|
+| v0.4.0 | 568 and 997 had no answer after 20 s | 9.4, 10.1 |
+| With the listings | 608 and 1,000 had none | 8.8, 9.9 |
+| Without them | All answered, in 15 and 16 s | 4.2, 4.2 |
+
+The four cores are then the limit: all nodes together used 59 s and 61 s of CPU time, with their start.
+
 ## Not built
 
 | Option | Estimate | Why not |
