@@ -69,7 +69,8 @@ func (c *Client) checkRevocations(file *wire.RevocationFile) error {
 		case err != nil:
 			return err
 		case !submission.IsRevocationBy(c.engine.company, revocation):
-			return fmt.Errorf("the file was altered, or is not from %q, the profile's company", c.GetCompany())
+			return fmt.Errorf("the file was altered, or is not from %q, the profile's company; after a rotation of its authority key, "+
+				`run "cordon client revoke" again, and use a reissued profile`, c.GetCompany())
 		case c.getIdentity().IsNamedIn(revocation):
 			return errors.New("the file revokes this profile, which could then not finish; use another")
 		}

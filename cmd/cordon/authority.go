@@ -29,7 +29,7 @@ func newRetireAuthorityCommand() *cobra.Command {
 	command := newDirectoryCommand("retire-authority", summary, func(directory *company.Directory) (string, error) {
 		isLast, err := directory.RetireAuthority(skipsChecks)
 		if isLast {
-			return "From the next update, the nodes refuse the earlier certificates. Next: cordon company update, and send the partners a new manifest for their own update", err
+			return "From the next update, the nodes refuse the earlier certificates. Next: cordon company update, then back up the nodes' keys, and send the partners a new manifest for their own update", err
 		}
 		return "From the next update, earlier profiles and operator files stop working. Next: cordon company update, and then this command again", err
 	})

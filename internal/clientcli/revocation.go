@@ -39,7 +39,7 @@ func NewUnknownKeysError(path string, keys []string) error {
 func SubmitRevocations(ctx context.Context, stdout io.Writer, options Options, path string) error {
 	return options.runWithClient(ctx, func(ctx context.Context, ledger *client.Client) error {
 		results, err := ledger.SubmitRevocations(ctx, path)
-		failureCount := 0
+		failureCount, remedy := 0, ""
 		for _, result := range results {
 			var line string
 			if result.Err == nil {
@@ -47,13 +47,16 @@ func SubmitRevocations(ctx context.Context, stdout io.Writer, options Options, p
 			} else {
 				line = "NOT CONFIRMED: " + result.Err.Error()
 				failureCount++
+				if unknown, isUnknown := errors.AsType[*client.UnknownError](result.Err); isUnknown && unknown.Reason == client.ReasonUnauthorized {
+					remedy = `; if the file predates a rotation of the authority key, run "cordon client revoke" again first`
+				}
 			}
 			_, printErr := fmt.Fprintf(stdout, "%s: %s\n", formatText(result.Collection), line)
 			err = errors.Join(err, printErr)
 		}
 		if failureCount > 0 {
-			return &OutcomeError{ExitUnknown, fmt.Sprintf("%d of %d collections may still accept the clients; repeat this command, with a valid profile that has those collections",
-				failureCount, len(results))}
+			return &OutcomeError{ExitUnknown, fmt.Sprintf("%d of %d collections may still accept the clients; repeat this command, with a valid profile that has those collections%s",
+				failureCount, len(results), remedy)}
 		}
 		return err
 	})

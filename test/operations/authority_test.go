@@ -215,6 +215,8 @@ func TestAuthorityKeyRotationWithChangeOfMembers(t *testing.T) {
 	rotating, founders, selection := []string{"maker", "supplier", "hospital"}, topology.Companies[:2], "--collection all --exchange "+c.getPath("exchange")
 	earlierProfile := c.issueClient("maker", "earlier")
 	c.expectOutput("applied", "put", "all", "lot", "first", earlierProfile)
+	c.issueClient("maker", "leaver")
+	c.runAs("maker", "client revoke --name leaver --output %s", c.getPath("earlier-revocation.json"))
 	c.runCommand("backup create-key --secret-key %s --public-key %s", c.getPath("pinned.key"), c.getPath("pinned.pub"))
 	for _, company := range rotating {
 		c.runAs(company, "company protect --secret-key %s", c.getPath("pinned.key"))
@@ -236,6 +238,11 @@ func TestAuthorityKeyRotationWithChangeOfMembers(t *testing.T) {
 	c.updateNodes(founders...)
 	c.confirmStates("maker")
 	c.expectOutput("applied", "put", "all", "lot", "third", laterProfile)
+	for _, profile := range []string{earlierProfile, laterProfile} {
+		expectFailure(t, `run "cordon client revoke" again`, "client", "submit-revocation", c.getPath("earlier-revocation.json"), profile)
+	}
+	c.runAs("maker", "client revoke --name leaver --output %s", c.getPath("revocation.json"))
+	c.runCommand("client submit-revocation %s %s", c.getPath("revocation.json"), laterProfile)
 	c.runAs("maker", "company retire-authority")
 
 	c.runAs("hospital", "company manifest --exchange %s", c.getPath("exchange"))
