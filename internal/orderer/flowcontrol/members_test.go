@@ -1,6 +1,7 @@
 package flowcontrol
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -28,4 +29,26 @@ func TestResumedSharedCollectionRevealsNoPrivateDelay(t *testing.T) {
 	if steps := env.requestedSteps[partnerCluster.Orderer(0)]; len(steps) > 0 {
 		t.Errorf("an orderer of the partner got the steps %v, expected none", steps)
 	}
+}
+
+// A partner makes its own collection late with expensive calls. No core is short, and the private collection has few transactions.
+func TestKnownBugRequestForLateCollectionRevealsOtherActivity(t *testing.T) {
+	getRequest := func(isPrivateActive bool) time.Duration {
+		b, env := newTestBudget()
+		addSchedules(b, 1, partnerCluster.Company)
+		env.disconnected = []ledger.NodeID{ownCluster.Orderer(1)}
+		for index := range 100 {
+			b.noteRelease(owedBlock{deliveredAt: env.now.Add(-time.Second)}, true, env.now)
+			if isPrivateActive && index%5 == 0 {
+				b.noteRelease(owedBlock{deliveredAt: env.now}, false, env.now)
+			}
+			runProbe(b, b.schedules, probePeriod, 0)
+		}
+		return b.getRequestedStep(env.now).getInterval()
+	}
+	var violation error
+	if idle, active := getRequest(false), getRequest(true); idle != active {
+		violation = fmt.Errorf("the request is %v beside an idle private collection, and %v beside an active one", idle, active)
+	}
+	require.ExpectFailure(t, violation, "beside an idle private collection")
 }
