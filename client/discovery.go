@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"pinegate.example/cordon/internal/contract"
@@ -32,14 +33,14 @@ type queryReader struct {
 	owner *Client
 	// ownName is the contract's collection, and via that which orders the queries.
 	ownName, via string
-	// positions is by collection. The first get of a collection adds it.
-	positions map[string]uint64
+	// positions holds a uint64 by collection. The first get of a collection adds it.
+	positions *sync.Map
 }
 
 func (r queryReader) buildQuery(collection string) Query {
 	selection := Query{Collection: cmp.Or(collection, r.ownName), Via: r.via}
-	if position, isKnown := r.positions[selection.Collection]; isKnown {
-		selection.At = &position
+	if position, isKnown := r.positions.Load(selection.Collection); isKnown {
+		selection.At = new(position.(uint64))
 	}
 	return selection
 }
@@ -50,7 +51,7 @@ func (r queryReader) GetRecords(collection string, names []string) (entries []sc
 	if err != nil {
 		return nil, err
 	}
-	r.positions[selection.Collection] = snapshot.Position
+	r.positions.Store(selection.Collection, snapshot.Position)
 	for index, value := range snapshot.Values {
 		entries = append(entries, script.Entry{Name: names[index], Data: value.Data, Exists: value.Exists})
 	}
@@ -111,9 +112,15 @@ func (r *resolver) discoverKeys(encoding *contract.Transaction, snapshot *contra
 	owner, target := r.call.owner, r.call.target
 	var body wire.Transaction
 	_ = body.UnmarshalVTUnsafe(encoding.Encoded) // contract.Parse has decoded it.
-	cache := evaluation.NewCache(queryReader{r.ctx, owner, target.Name, target.Name, map[string]uint64{}})
+	cache := evaluation.NewCache(queryReader{r.ctx, owner, target.Name, target.Name, &sync.Map{}})
 	cache.WideningFactor = wideningFactor
 	var keys, spareKeys []script.Key
+	var calls []evaluation.PlannedCall
+	for call := range listCalls(&body) {
+		input := script.Call{Collection: target.Name, Function: call.Function, Arguments: call.Arguments, TimestampNs: time.Now().UnixNano(), Caller: owner.describeCaller(target)}
+		calls = append(calls, evaluation.PlannedCall{Contract: call.Contract, Program: snapshot.findVersion(call.Contract, latestPosition).program.Load(), Call: input})
+	}
+	cache.PrefetchCalls(calls, hasMissed)
 	stepCount := 0
 	for _, operation := range body.Operations {
 		if put := operation.GetPut(); put != nil {
@@ -121,15 +128,10 @@ func (r *resolver) discoverKeys(encoding *contract.Transaction, snapshot *contra
 		} else if deletion := operation.GetDelete(); deletion != nil {
 			cache.SetRecord("", script.Entry{Name: string(deletion.Key)})
 		}
-		call := operation.GetCall()
-		if call == nil {
-			continue
+		if operation.GetCall() != nil {
+			found := cache.DiscoverKeys(calls[0], hasMissed)
+			keys, spareKeys, stepCount, calls = append(keys, found.Keys...), append(spareKeys, found.SpareKeys...), stepCount+found.StepCount, calls[1:]
 		}
-		input := script.Call{Collection: target.Name, Function: call.Function, Arguments: call.Arguments, TimestampNs: time.Now().UnixNano()}
-		input.Caller = owner.describeCaller(target)
-		program := snapshot.findVersion(call.Contract, latestPosition).program.Load()
-		found := cache.DiscoverKeys(program, call.Contract, input, hasMissed)
-		keys, spareKeys, stepCount = append(keys, found.Keys...), append(spareKeys, found.SpareKeys...), stepCount+found.StepCount
 	}
 	if cache.Err != nil {
 		return nil, fmt.Errorf("discover the keys: %w", cache.Err)

@@ -7,7 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
+	"sync"
 	"time"
 
 	"pinegate.example/cordon/internal/contract/evaluation"
@@ -76,8 +76,11 @@ func (c *Client) Evaluate(ctx context.Context, selection EvaluationQuery, operat
 	call := reader.call
 	call.Position, call.TimestampNs, call.Caller = state.position+1, cmp.Or(selection.Time, time.Now()).UnixNano(), c.describeCaller(run.source, run.target)
 	// Each prefix is also a static key, so state has the position of every collection that a discovered key can be in.
-	positions := map[string]uint64{selection.Collection: state.position}
-	maps.Copy(positions, state.dependencyPositions)
+	positions := &sync.Map{}
+	positions.Store(selection.Collection, state.position)
+	for collection, position := range state.dependencyPositions {
+		positions.Store(collection, position)
+	}
 	cache := evaluation.NewCache(queryReader{ctx, c, selection.Collection, run.target.Name, positions})
 	if state.hasPrefixes {
 		state.keyFailure = cache.PrefetchDiscovered(state.programs[operation.key], call)

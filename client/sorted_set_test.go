@@ -129,3 +129,19 @@ func TestSixteenClientsAddToOneSortedSet(t *testing.T) {
 		}
 	})
 }
+
+func TestCallsOfATransactionShareTheirReads(t *testing.T) {
+	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
+		s := warehouseScenario{lotCount: 300, lotDoses: 1}
+		s.installWarehouse(l)
+		c, transaction := l.openClient(), Transaction{Collection: "a"}
+		for index := range 100 {
+			transaction.Operations = append(transaction.Operations, s.buildReceipt(s.lotCount+index))
+		}
+		first := require.Value(c.Submit(t.Context(), Transaction{Collection: "a", Operations: []Operation{s.buildReceipt(-1)}}))
+		// Each query takes a position.
+		if receipt := require.Value(c.Submit(t.Context(), transaction)); receipt.Status != StatusApplied || receipt.ID.Position > first.ID.Position+20 {
+			t.Errorf("the transaction is %s after %d queries", receipt.Status, receipt.ID.Position-first.ID.Position-1)
+		}
+	})
+}

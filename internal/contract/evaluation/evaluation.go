@@ -65,7 +65,7 @@ type runner struct {
 }
 
 func newRunner(programs map[string]*script.Program, name string, call *script.Call, records []Record, cache *Cache) *runner {
-	return &runner{programs: programs, name: name, input: *call, staticRecords: records, cache: cache, prefetcher: newPrefetcher()}
+	return &runner{programs: programs, name: name, input: *call, staticRecords: records, cache: cache, prefetcher: prefetcher{samples: map[sampleID]Record{}}}
 }
 
 func (r *runner) runCall(call *script.Call) (result Result) {

@@ -15,12 +15,14 @@ import (
 // Such runs let one round trip read many records, and find spare keys. See journal/sorted-sets.md.
 
 const (
-	// minMissCount is the number of round trips of a call before it first prefetches.
-	minMissCount = 3
+	// After eagerMissCount round trips, a prefetch without a gain doubles the round trips until the next one.
+	eagerMissCount = 6
+	// maxTransactionPasses bounds the round trips that the calls of a transaction share.
+	maxTransactionPasses = 6
 	// A prefetch looks ahead by prefetchFactor times the uses of discovered keys so far, and minPrefetchUses more.
 	prefetchFactor, minPrefetchUses = 16, 256
 	// maxSpeculatedBytes is the size of a cache from which nothing more is read speculatively.
-	maxSpeculatedBytes = contract.MaxLoadedBytes
+	maxSpeculatedBytes = contract.MaxLoadedBytes / 4
 
 	// A call gets spare keys for minLookaheadMembers after its own, and for concurrentCallCount times as many as it removes.
 	minLookaheadMembers, concurrentCallCount, maxLookaheadMembers = 48, 32, 256
@@ -52,20 +54,37 @@ type prefetcher struct {
 	useCount, missCount, nextPrefetchMissCount int
 }
 
-func newPrefetcher() prefetcher {
-	return prefetcher{samples: map[sampleID]Record{}, nextPrefetchMissCount: minMissCount}
-}
-
 func (c *Cache) findRecord(key script.Key) (_ Record, isCached bool) {
 	entry, isCached := c.entries[recordID{key.Collection, key.Name}]
 	return Record{Key: key, Data: entry.Data, Exists: entry.Exists}, isCached
 }
 
-// prefetchRecords reads a prefix of keys. It stops early if the records are large.
+// prefetchRecords may read only some of keys.
 func (c *Cache) prefetchRecords(keys []script.Key) {
-	for part := range slices.Chunk(keys, maxGetKeys/2) {
-		if c.cachedBytes < maxSpeculatedBytes {
-			c.LoadRecords(part)
+	c.fetchRecords(keys[:min(len(keys), ledger.MaxKeysPerTransaction)], maxSpeculatedBytes)
+}
+
+// PrefetchCalls reads, in a few round trips, what the calls of a transaction would each read in a few.
+func (c *Cache) PrefetchCalls(calls []PlannedCall, mustRun bool) {
+	var runners []*runner
+	var staticKeys [][]script.Key
+	for _, planned := range calls {
+		keys, failure := planned.Program.DeclareKeys(&planned.Call, &script.Budget{Steps: script.MaxSteps})
+		if failure == nil && (mustRun || planned.HasPrefixes && (!planned.Program.HasDiscovery(planned.Function) || planned.Program.UsesSortedSets())) {
+			runners = append(runners, newRunner(map[string]*script.Program{planned.Contract: planned.Program}, planned.Contract, &planned.Call, nil, c))
+			staticKeys = append(staticKeys, keys)
+		}
+	}
+	if len(runners) < 2 {
+		return
+	}
+	missingKeys := slices.Concat(staticKeys...)
+	for pass := 0; pass < maxTransactionPasses && len(missingKeys) > 0; pass++ {
+		c.prefetchRecords(missingKeys)
+		missingKeys = nil
+		for index, r := range runners {
+			r.staticRecords = c.LoadRecords(staticKeys[index])
+			missingKeys = append(missingKeys, r.speculate(speculation{maxUseCount: minPrefetchUses, maxSteps: maxLookaheadSteps}).missingKeys...)
 		}
 	}
 }
@@ -77,7 +96,7 @@ func (r *runner) loadRecord(key script.Key, prefixIndex int) (Record, error) {
 	if !isCached {
 		if r.missCount++; r.missCount >= r.nextPrefetchMissCount {
 			run := r.speculate(speculation{maxUseCount: prefetchFactor*r.useCount + minPrefetchUses, maxSteps: script.MaxSteps, substitutesPages: true})
-			if r.cache.prefetchRecords(run.missingKeys); len(run.missingKeys) < 2 {
+			if r.cache.prefetchRecords(run.missingKeys); len(run.missingKeys) < 2 && r.missCount >= eagerMissCount {
 				r.nextPrefetchMissCount = 2 * r.missCount
 			}
 		}
@@ -191,8 +210,7 @@ func (r *runner) lookAhead(visitedCount, width int) (runs []speculativeRun) {
 		for _, run := range runs {
 			missingKeys = append(missingKeys, run.missingKeys...)
 		}
-		missingKeys = mergeKeys(missingKeys)
-		r.cache.prefetchRecords(missingKeys[:min(len(missingKeys), maxKeysWithSpares)])
+		r.cache.prefetchRecords(mergeKeys(missingKeys))
 		confirmedCount := 0
 		for index := range runs {
 			run := &runs[index]
