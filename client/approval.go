@@ -52,6 +52,15 @@ func compileProposal(approved Contract, isInstalled func() bool) (*script.Progra
 	return nil, err
 }
 
+// needsFormat5 reports whether the source compiles only in the dialect of format 5.
+func needsFormat5(approved Contract) bool {
+	compiles := func(budget script.Budget) bool {
+		_, failure := contract.Compile(approved.Name, approved.Source, &budget)
+		return failure == nil
+	}
+	return !compiles(script.Budget{Steps: script.MaxSteps, UsesFormat4Dialect: true}) && compiles(script.Budget{Steps: script.MaxSteps})
+}
+
 // reviewedApproval approves only if nothing was written under the newly protected prefixes since the review.
 // A tentative approval makes the executors watch them, and the change feed covers the time before it.
 type reviewedApproval struct {
@@ -60,6 +69,8 @@ type reviewedApproval struct {
 	approved Contract
 	// needsReview is false if the source protects no prefix, or if the collection is private and no position was given.
 	needsReview bool
+	// needsFormat5 is set if the source has libraries, prefixes or sorted sets.
+	needsFormat5 bool
 	// basePosition is wire.Approval.BasePosition.
 	basePosition uint64
 	// sentAt precedes the sending of the tentative approval.
@@ -79,6 +90,9 @@ func (a reviewedApproval) submitApproval(ctx context.Context) (*Receipt, error) 
 func (a reviewedApproval) submitAsOfReceipt(ctx context.Context, receipt *Receipt) (*Receipt, error) {
 	if reviewed := a.approved.ReviewedPosition; reviewed != nil && *reviewed > receipt.ID.Position {
 		return nil, &NotSentError{Cause: fmt.Errorf("the reviewed position: %w %s:%d", ErrPositionNotReached, a.target.Name, *reviewed)}
+	}
+	if a.needsFormat5 && !a.target.getFormat().GetRules().HasDiscoveredKeys {
+		return nil, &NotSentError{Cause: fmt.Errorf("%w: load, sorted sets, read_under and write_under need format 5, which %s does not have yet", ErrInvalid, a.target.Name)}
 	}
 	a.basePosition = receipt.ID.Position
 	a.approved.ReviewedPosition = cmp.Or(a.approved.ReviewedPosition, &receipt.ID.Position)

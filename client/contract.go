@@ -175,7 +175,7 @@ func (c *Client) approveSource(ctx context.Context, collection string, approved 
 	}
 	approved.Source = bytes.Clone(approved.Source) // Resolve may use it after this call has returned.
 	needsReview := len(program.ProtectedPrefixes) > 0 && (len(target.Committee) > 1 || approved.ReviewedPosition != nil)
-	receipt, err := reviewedApproval{client: c, target: target, approved: approved, needsReview: needsReview}.submitApproval(ctx)
+	receipt, err := reviewedApproval{client: c, target: target, approved: approved, needsReview: needsReview, needsFormat5: needsFormat5(approved)}.submitApproval(ctx)
 	if err != nil {
 		return nil, err
 	}

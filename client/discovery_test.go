@@ -111,6 +111,9 @@ func TestDiscoveredKeysAreMalformedInFormat4(t *testing.T) {
 		if result := l.sendOnce(c, require.Value(static.AddDiscoveredKeys([]contract.DiscoveredKey{{Name: "{k}1"}})).Encoded); result.Reason != wire.Reason_REASON_MALFORMED {
 			t.Errorf("result %v, expected a malformed transaction", result)
 		}
+		if _, err := c.ApproveContract(t.Context(), "a", Contract{Name: "stock", Source: fmt.Appendf(nil, allocatorSource, 1)}); !strings.Contains(fmt.Sprint(err), "need format 5") {
+			t.Errorf("an approval in format 4 returned %v", err)
+		}
 		if _, err := c.Evaluate(t.Context(), EvaluationQuery{Collection: "a"}, Call("c", "f", nil)); !strings.Contains(fmt.Sprint(err), "needs format 5") {
 			t.Errorf("an evaluation in format 4 returned %v", err)
 		}

@@ -60,20 +60,24 @@ func (h *Hints) TakeExtraSteps(transaction *contract.Transaction) int {
 	if !transaction.HasCall() {
 		return 0
 	}
-	if estimate := transaction.EstimatedSteps; estimate > 0 {
-		// Records may change before the call executes. Orderers see the declaration, so it is a power of two.
-		if estimate*estimateMargin <= ledger.FreeSteps {
-			return 0
-		}
-		return min(1<<bits.Len(uint(estimate*estimateMargin)), ledger.MaxDeclaredSteps)
+	return max(h.findHint(transaction).takeExtraSteps(), convertEstimate(transaction.EstimatedSteps))
+}
+
+// convertEstimate returns the declaration for calls that took stepCount in the client. Orderers see it, so it is a power of two.
+func convertEstimate(stepCount int) int {
+	if stepCount*estimateMargin <= ledger.FreeSteps {
+		return 0
 	}
-	hint := h.findHint(transaction)
-	if hint.declaredSteps >= probeIntervalSteps<<hint.intervalShift {
-		hint.declaredSteps, hint.isProbing = 0, true
-		return hint.getProbeSteps()
+	return min(1<<bits.Len(uint(stepCount*estimateMargin)), ledger.MaxDeclaredSteps)
+}
+
+func (h *hint) takeExtraSteps() int {
+	if h.declaredSteps >= probeIntervalSteps<<h.intervalShift {
+		h.declaredSteps, h.isProbing = 0, true
+		return h.getProbeSteps()
 	}
-	hint.declaredSteps += hint.extraSteps
-	return int(hint.extraSteps)
+	h.declaredSteps += h.extraSteps
+	return int(h.extraSteps)
 }
 
 // RecordResult takes the result of an attempt that declared extraSteps. If those were too few, it returns the declaration

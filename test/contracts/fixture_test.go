@@ -43,6 +43,7 @@ func TestContracts(t *testing.T) {
 	t.Run("reviewed approval", c.testReviewedApproval)
 	t.Run("impossible read", c.testImpossibleReadIsNotApproved)
 	// The deployment's methods fail t, so the faults run in no subtest.
+	c.testSortedSetAndLibrarySurviveEmptiedDisks(t)
 	c.testUpgradesUnderFaults(t)
 }
 

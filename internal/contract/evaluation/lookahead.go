@@ -29,6 +29,8 @@ const (
 	// minPageMembers is half of what a split leaves in a page of a set.
 	minPageMembers    = 16
 	maxLookaheadSteps = 250_000
+	// maxTotalLookaheadSteps bounds the first runs of one call together.
+	maxTotalLookaheadSteps = 2 * script.MaxSteps
 	// maxLookaheadPasses bounds the round trips for spare keys.
 	maxLookaheadPasses = 3
 	// confirmationCount is the number of repeated runs without a new key after which the other runs are not repeated.
@@ -117,6 +119,7 @@ type speculativeRun struct {
 	usedKeys, missingKeys []script.Key
 	// coveredCount is the number of members, in each of its sets, for which the run has used keys.
 	coveredCount int
+	stepCount    int
 }
 
 func (r *runner) speculate(s speculation) (run speculativeRun) {
@@ -139,8 +142,9 @@ func (r *runner) speculate(s speculation) (run speculativeRun) {
 	}
 	call := r.input
 	call.Records, call.Lookahead = list, lookahead
-	_, _, _ = r.programs[r.name].Run(&call, &script.Budget{Steps: s.maxSteps})
-	return speculativeRun{s.skipCount, list.discoveredKeys, mergeKeys(run.missingKeys), coverage.countMembers()}
+	budget := script.Budget{Steps: s.maxSteps}
+	_, _, _ = r.programs[r.name].Run(&call, &budget)
+	return speculativeRun{s.skipCount, list.discoveredKeys, mergeKeys(run.missingKeys), coverage.countMembers(), s.maxSteps - budget.Steps}
 }
 
 // memberCoverage holds, for each set of a run, the values of VisitedCount at which the run has used a key.
@@ -198,11 +202,12 @@ func (r *runner) lookAhead(visitedCount, width int) (runs []speculativeRun) {
 	speculate := func(skipCount int) speculativeRun {
 		return r.speculate(speculation{skipCount: skipCount, maxUseCount: maxUseCount + minPrefetchUses, maxSteps: maxLookaheadSteps})
 	}
-	for skipCount := 1; skipCount < visitedCount+width; skipCount += runs[len(runs)-1].coveredCount {
+	for skipCount, stepCount := 1, 0; skipCount < visitedCount+width && stepCount < maxTotalLookaheadSteps; {
 		if skipCount > width {
 			skipCount = max(skipCount, visitedCount)
 		}
-		runs = append(runs, speculate(skipCount))
+		run := speculate(skipCount)
+		runs, skipCount, stepCount = append(runs, run), skipCount+run.coveredCount, stepCount+run.stepCount
 	}
 	// A run may use other keys once it has the true records.
 	for range maxLookaheadPasses {

@@ -115,8 +115,7 @@ func openSortedSet(m *machine, a arguments) starlark.Value {
 	// A set that the call may change is listed as written, because concurrent calls decide whether it does.
 	root.IsWritten = true
 	m.chargeSteps(len(m.program.ProtectedPrefixes) + len(m.program.PurgeablePrefixes))
-	root.IsWritten = m.findPrefix(root) != nil && m.program.ProtectsFromPurge([]byte(root.Name)) &&
-		!slices.ContainsFunc(m.program.PurgeablePrefixes, func(prefix string) bool { return strings.HasPrefix(prefix, root.Name+pageMarker) })
+	root.IsWritten = m.findPrefix(root) != nil && m.program.protectsSortedSet(root.Name)
 	m.chargeMemory(entryBytes)
 	set := &sortedSet{setTree: setTree{machine: m, SetUsage: &SetUsage{Root: root}}}
 	if m.sets = append(m.sets, set); m.call.Lookahead != nil {
@@ -124,6 +123,15 @@ func openSortedSet(m *machine, a arguments) starlark.Value {
 	}
 	set.loadRoot()
 	return set
+}
+
+// protectsSortedSet reports whether neither another writer nor a purge can change a record of the set with name.
+func (p *Program) protectsSortedSet(name string) bool {
+	pagePrefix := name + pageMarker
+	return slices.ContainsFunc(p.ProtectedPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) &&
+		!slices.ContainsFunc(p.PurgeablePrefixes, func(prefix string) bool {
+			return strings.HasPrefix(pagePrefix, prefix) || strings.HasPrefix(prefix, pagePrefix)
+		})
 }
 
 func (s *sortedSet) checkWritable() {

@@ -24,7 +24,7 @@ func (r *listedRecords) BindDiscoveredKey(key Key, _ int) (int, error) {
 func compileSetProgram(t testing.TB, body string) *Program {
 	return compileProgram(t, `
 PROTECTED_PREFIXES = ["set/", "other/"]
-PURGEABLE_PREFIXES = ["set/personal"]
+PURGEABLE_PREFIXES = ["set/personal", "set/b#", "set/c#page{"]
 def run_keys(args): return [write("w"), write_under("set/"), write_under("open/"), read_under("other/"), read_under("set/", "all")]
 def run(ctx, args):
     s = ctx.sorted_set("set/a")
@@ -115,6 +115,8 @@ func TestSortedSetOperationsAndErrors(t *testing.T) {
 		`ctx.sorted_set("set/a", "all").remove("x")`:                          `run_keys does not return write_under("set/a")`,
 		`ctx.sorted_set("open/a").add(1)`:                                     "must be under PROTECTED_PREFIXES",
 		`ctx.sorted_set("set/personal/a").add(1)`:                             "not under PURGEABLE_PREFIXES",
+		`ctx.sorted_set("set/b").add(1)`:                                      "not under PURGEABLE_PREFIXES",
+		`ctx.sorted_set("set/c").add(1)`:                                      "not under PURGEABLE_PREFIXES",
 		`s.add(1); return [s.add(m + 1) for m in s]`:                          "exceeded the limit",
 		`return s`: "has no JSON encoding",
 	} {
