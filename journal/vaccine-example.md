@@ -2,6 +2,9 @@
 
 The example must show confidential business rules and store EPCIS events, with the public SDK alone.
 
+It uses [discovered keys](discovered-keys.md), [a sorted set and a library](sorted-sets.md), [dry runs](evaluation.md), and [loads and files](bulk-data.md), and so needs format 5.
+Large events keep their own parts, although a file would do the chunking: a partner can overwrite a file, whereas the contract protects the parts.
+
 ## Decisions
 
 The rejected options in this table were reasoned about, not measured.
