@@ -10,10 +10,14 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
+func newTransaction() *contract.Transaction {
+	operation := &wire.Operation{Kind: &wire.Operation_Call{Call: &wire.Call{Contract: "stock", Function: "move", Version: 1, Arguments: []byte("{}")}}}
+	return require.Value(contract.Parse(wire.Encode(&wire.Transaction{IdempotencyKey: []byte("k"), Operations: []*wire.Operation{operation}})))
+}
+
 // runCalls keeps pendingCount attempts unanswered. It returns the retries, and the steps that all attempts declare.
 func runCalls(hints *Hints, callCount, pendingCount, neededSteps int) (retryCount, declaredSteps int) {
-	operation := &wire.Operation{Kind: &wire.Operation_Call{Call: &wire.Call{Contract: "stock", Function: "move", Version: 1, Arguments: []byte("{}")}}}
-	transaction := require.Value(contract.Parse(wire.Encode(&wire.Transaction{IdempotencyKey: []byte("k"), Operations: []*wire.Operation{operation}})))
+	transaction := newTransaction()
 	var pending []int
 	for callCount > 0 || len(pending) > 0 {
 		for ; callCount > 0 && len(pending) < pendingCount; callCount-- {
@@ -28,6 +32,21 @@ func runCalls(hints *Hints, callCount, pendingCount, neededSteps int) (retryCoun
 		}
 	}
 	return retryCount, declaredSteps
+}
+
+func TestDeclarationCoversTheEstimateAndTheHint(t *testing.T) {
+	var hints Hints
+	transaction := newTransaction()
+	for _, test := range []struct{ estimatedSteps, expected int }{{1000, 0}, {10_000, 32_768}, {script.MaxSteps, ledger.MaxDeclaredSteps}} {
+		if transaction.EstimatedSteps = test.estimatedSteps; hints.TakeExtraSteps(transaction) != test.expected {
+			t.Errorf("an estimate of %d steps declares %d, expected %d", test.estimatedSteps, hints.TakeExtraSteps(transaction), test.expected)
+		}
+	}
+	// The estimate omits the transaction's calls that have only static keys.
+	runCalls(&hints, 10, 1, 100_000)
+	if transaction.EstimatedSteps = 10_000; hints.TakeExtraSteps(transaction) < 100_000-ledger.FreeSteps {
+		t.Error("an estimate has lowered the function's hint")
+	}
 }
 
 func TestStepHintsFollowTheCostOfAFunction(t *testing.T) {
