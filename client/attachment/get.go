@@ -13,7 +13,7 @@ import (
 )
 
 // maxPendingQueries suits a shard's budget of eight chunks in a block. Further queries are mostly repeated. See journal/bulk-data.md.
-const maxPendingQueries = 16
+const maxPendingQueries = 8
 
 // File is one version of a file. A later Put or Delete does not affect it.
 type File struct {
