@@ -29,7 +29,17 @@ Keys named by the file's digest need two passes over the input, and tell everyon
 | 8 | 2.7, 2.5 | 180 |
 | 16 | 2.9, 2.9 | 257 |
 
-Storing it took 1.6 s. On a cluster with f=g=h=0, one run stored 1 GiB in 16 s with 288 MB of resident memory, and fetched it in 22 s with 124 MB. A faster read needs a larger query budget, or chunks on all shards, whose writes would then be cross-shard transactions with the state record.
+Storing it took 1.6 s. On a cluster with f=g=h=0, one run stored 1 GiB in 16 s with 288 MB of resident memory, and fetched it in 22 s with 124 MB.
+
+**Format 5 reads faster.** A block's budget now covers the bytes that its section reserves, which the clients have paid for, up to eight chunks. Reading 128 MiB on an idle 32-core machine, three runs:
+
+| Queries in flight | Seconds |
+|---|---|
+| 4 | 8.1 to 8.8 |
+| 8, which is the choice | 3.5 to 4.2 |
+| 16 | 3.3, 3.5 and 7.4. In simulated time, a third of the queries were repeated |
+
+Storing it took 2.2 to 2.7 s. On four cores a store is bound by CPU time: 120 ns for each byte in the 12 processes together. At an executor, the key exchange for each 16 KiB has 36% of that, and hashing about 30%.
 
 ## Review (model-written)
 

@@ -22,6 +22,9 @@ so one round trip then fetches the records of all runs. The same substitution pr
 
 **Wrong guess.** The misses looked like too short a lookahead, but widening it made them worse. Discovery read each record at the latest position, so it read a root and then a page that another order had deleted.
 
+**Round trips.** `BenchmarkApplication` showed three gaps. A transaction of 100 calls took 106 queries, one after another, so the calls now share their first runs. A get of 2,000 keys went in serial parts, and a call read two collections in turn.
+With those concurrent, and a prefetch from the first miss, shipping 2,000 units fell from 810 to 207 ms, and allocating one lot from 529 to 191. The machine was less busy in the second run: one get fell from 25 to 20 ms. The changes were not timed separately.
+
 **Costs.** An order takes the client about 10 ms of CPU time, and lists 100 to 400 spare keys. Every change rewrites the root and a leaf, of up to 64 members each.
 
 **Rejected on paper.** Values inside the set would save the lots' records, but a recall in another collection still needs a key for each lot. Merging pages would make a removal use keys beside its path, and so miss more often.
