@@ -12,12 +12,12 @@ Cells are the stage's median / p99 in ms, as the mean of four seeds. *Killed* la
 
 | Machines | Certification | Ideal | Seconds 300 to 600: before; now | Seconds 10 to 70: before; now | The same from 150 bits: before; now |
 |---|---|---|---|---|---|
-| Healthy | 5 / 23 | 27 | 68 / 458; **42 / 65** | 39 / 64; 40 / 70 | 83 / 737; 81 / 95 |
-| Killed | 7 / 129 | 67 | 227 / 1,338; **114 / 273** | 127 / 750; 133 / 276 | 316 / 1,489; 324 / 2,492 |
-| Killed, and an executor at half speed | 8 / 158 | 84 | 231 / 1,335; **128 / 480** | 133 / 365; 161 / 568 | 353 / 3,101; 399 / 4,122 |
-| A stall of 350 ms every 10 s | 5 / 241 | 29 | 189 / 1,617; **57 / 325** | 60 / 369; 38 / 273 | 353 / 1,744; 144 / 2,917 |
+| Healthy | 5 / 23 | 27 | 68 / 458; **41 / 62** | 39 / 64; 39 / 60 | 83 / 737; 76 / 109 |
+| Killed | 7 / 129 | 67 | 227 / 1,338; **131 / 299** | 127 / 750; 135 / 341 | 316 / 1,489; 293 / 1,022 |
+| Killed, and an executor at half speed | 8 / 158 | 84 | 231 / 1,335; **147 / 521** | 133 / 365; 138 / 428 | 353 / 3,101; 258 / 986 |
+| A stall of 350 ms every 10 s | 5 / 241 | 29 | 189 / 1,617; **61 / 282** | 60 / 369; 43 / 273 | 353 / 1,744; 203 / 2,769 |
 
-The gain is in the steady state, where the buckets now stay at 28 to 99% instead of 8 to 24%. **A bucket that is forced down to 150 bits is no better than before.**
+The gain is in the steady state, where the buckets now stay at 28 to 96% instead of 8 to 24%. **A bucket that is forced down to 150 bits still doubles or triples the delay.**
 
 **In the first 25 s after a start, the new policy is no better.** Over 30 seeds the healthy stage took 35 / 70 ms against 33 / 57, and left row 1 with 809 bits against 851. Each rise of the delay waits for about 100 bits of evidence.
 
@@ -48,6 +48,19 @@ Cells are the stage's median in ms from second 150 to 450, as the mean of five s
   While its bucket is over half full, a filter now polls instead, the sooner if a collection's window is half full.
 - A period with several short misses counted as one, so the delay rose late. Counting its actual price saved 60 to 100 bits in the first 25 s. Rising to the highest regret, instead of 85% of it, saved 90 more but cost 4 ms.
 - A model-written review found that the review's running time, up to 1.5 ms with 450 collections, preceded the socket write of its tick. It now has its own timer, and no logarithm in its inner loop.
+
+## Light loads
+
+The queueing model of `experiments/timingchannel` has one transaction per block. Cells are the firewall's median in ms, in five minutes after a warm-up of as long.
+
+| Blocks/s | 1 | 5 | 20 | 50 |
+|---|---|---|---|---|
+| v0.4.0 | 17.1 | 18.8 | 21.2 | 22.9 |
+| The first policy with a hard limit | 17.9 | 18.1 | 20.9 | 22.5 |
+| Regrets, as first tuned at the peak | 18.3 | 21.6 | 26.3 | 29.1 |
+| **With a high price of latency while the bucket is over 90% full** | 17.7 | 19.0 | 22.5 | 24.9 |
+
+The first tuning left the buckets full, so it wasted the budget. **Up to 2 ms remain.** A higher price saved under 1 ms more, and dropped the delay of a collection whose every tenth block is slow, which then needed pairings.
 
 ## Overload
 

@@ -10,8 +10,9 @@ const (
 	initialLevel, levelsPerRow = levelsPerOctave, 7
 
 	// With a budget of 5 bit/s, latencyPrice.ratioBits is emptyPrice, plus fillPrice times the bucket's fill ratio, plus surplusPrice
-	// times its sixth power. The misses then cost about half of that, so the balance settles where they cost the budget.
-	emptyPrice, fillPrice, surplusPrice = 0.5, 9, 4
+	// times its 20th power. The misses then cost about half of that, so the balance settles where they cost the budget.
+	// The last term makes a lightly loaded filter spend what its full bucket would lose.
+	emptyPrice, fillPrice, surplusPrice = 0.5, 9, 60
 	// latencyPrice.excessBits is excessPriceRatio times that. It is
 	// at least minExcessPrice, so that no delay covers long stalls whose misses are affordable.
 	excessPriceRatio, minExcessPrice = 0.3, 1.2
@@ -74,7 +75,7 @@ func (t *delayTable) noteBacklog(collectionIndex int, isLate bool) {
 
 func computeLatencyPrice(bits *bucket) latencyPrice {
 	fill, scale := bits.balance/bits.capacity, bits.bitsPerSecond/5
-	ratioBits := emptyPrice + fillPrice*fill + surplusPrice*math.Pow(fill, 6)
+	ratioBits := emptyPrice + fillPrice*fill + surplusPrice*math.Pow(fill, 20)
 	return latencyPrice{scale * ratioBits, scale * max(excessPriceRatio*ratioBits, minExcessPrice)}
 }
 

@@ -94,6 +94,24 @@ func TestEveryChoiceOfTheInnerSideIsPaidFor(t *testing.T) {
 	}
 }
 
+// Two late collections each have an old and a recent release.
+func TestEveryChoiceAtOnePollIsPaidFor(t *testing.T) {
+	requireKraftInequality(t, 4, 2, func(secrets []int) (string, float64) {
+		d, history := newDriver(2), strings.Builder{}
+		d.onSend = func(index int, age time.Duration, _ bool) { fmt.Fprintln(&history, index, age) }
+		d.advanceClock(d.now)
+		// The question about the oldest part should have most of the weight.
+		d.stallPolls.hasProgress, d.stallPolls.hasCaughtUp = expectAnswer(true), expectAnswer(false)
+		for index, secret := range secrets {
+			backlog, age := d.backlogs[index/2], []time.Duration{100 * time.Millisecond, 10 * time.Millisecond}[index%2]
+			backlog.releases = append(backlog.releases, testRelease{acceptedAt: d.now.Add(-age), latency: time.Duration(secret) * never})
+			d.pollTimes[backlog.index] = d.now
+		}
+		d.runTick()
+		return history.String(), d.bucket.spentBits
+	})
+}
+
 func TestEveryChoiceOfADelayIsPaidFor(t *testing.T) {
 	for _, balance := range []float64{minReviewBalance, 1200} {
 		requireKraftInequality(t, 1, maxLevel+1, func(secrets []int) (string, float64) {
