@@ -49,6 +49,11 @@ Cells are the stage's median in ms from second 150 to 450, as the mean of five s
 - A period with several short misses counted as one, so the delay rose late. Counting its actual price saved 60 to 100 bits in the first 25 s. Rising to the highest regret, instead of 85% of it, saved 90 more but cost 4 ms.
 - A model-written review found that the review's running time, up to 1.5 ms with 450 collections, preceded the socket write of its tick. It now has its own timer, and no logarithm in its inner loop.
 
+## On 352 machines
+
+In the first run at 40,000 tx/s, row 1 certified in 6.8 / 16 ms and had a delay of 21, and row 0 one of 32. The filters spent only 1.9 to 2.8 of their 5 bit/s at a balance of 915,
+since those machines' tail was lighter than the model's. That build lacked the high price of the next section.
+
 ## Light loads
 
 The queueing model of `experiments/timingchannel` has one transaction per block. Cells are the firewall's median in ms, in five minutes after a warm-up of as long.
@@ -71,4 +76,6 @@ In two runs, both from 100 bits, one waited for 6 and 14 s. The earlier policy h
 
 - A stall costs 17 to 25 bits, against the ideal 12. Which collections it hits is information, unless a punctual one may be held.
 - Row 0 sits 10 to 15 ms above row 1, although its bucket stays nearly full. Row 1 could send at the time that row 0 names, which is public, but that needs a message and a defense against a faulty row 0.
+- **A rival can still empty the shared bucket.** With 12 collections in which one block in 1,000 took up to 2 s, another partner's median wait was 188 ms and its longest 7 s, against 44 and 208 ms without them.
+  The earlier policy had 544 ms and 3.7 s. A constant latency of 1 s now changes that median by 4 ms, where it had raised it to 1.1 s. An allowance for each group would confine the damage.
 - With few bits a filter must spend less than it earns, so its delay is about twice as long until the bucket has refilled.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 )
 
 // newRivalsDriver returns a supplier's filter. Collection 0 is shared with the observer. The other
@@ -72,4 +73,20 @@ func TestLateReleaseDoesNotWaitForRivalsStall(t *testing.T) {
 			t.Errorf("a release that is certified after %v leaves after %v, and during the rival's stall after %v", latency, ages[0], ages[1])
 		}
 	}
+}
+
+// Each of the rival's collections has too few slow blocks for a delay that covers them, but together they exceed the budget.
+func TestKnownBugRivalsRareSlowBlocksEmptyTheBucket(t *testing.T) {
+	d, random := newRivalsDriver(12), rand.New(rand.NewPCG(1, 1))
+	ages := d.runFor(5*time.Minute, func(index int) time.Duration {
+		if index > 0 && random.IntN(1000) == 0 {
+			return time.Duration(random.Int64N(int64(2 * time.Second)))
+		}
+		return usualLatency
+	})
+	var violation error
+	if ages[0] > 4*usualLatency {
+		violation = fmt.Errorf("the observer's release waits for %v", ages[0])
+	}
+	require.ExpectFailure(t, violation, "the observer's release waits")
 }
