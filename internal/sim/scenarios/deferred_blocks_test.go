@@ -65,7 +65,12 @@ func TestEachFilterGetsAwaitedBlockAtOnceFromTwoOrderers(t *testing.T) {
 	cluster := s.getLeader(private, 1).Cluster()
 	for _, stopped := range []ledger.NodeID{0, cluster.Orderer(2)} {
 		if stopped != 0 {
+			s.AvoidedOrderers = append(s.AvoidedOrderers, stopped)
 			s.GetNode(stopped).Crash(sim.KillProcess)
+		}
+		// A filter that has lost its source tries several for 16 blocks. The last block starts a period on every link.
+		for range 20 {
+			s.awaitReceipt(s.submitAdd(1, private, cluster.Shard))
 		}
 		s.runFor(2 * deferralPeriod)
 		s.awaitReceipt(s.submitAdd(1, private, cluster.Shard))

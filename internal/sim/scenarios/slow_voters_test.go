@@ -86,7 +86,7 @@ func TestRetriesFormOneBatchAtEachOrigin(t *testing.T) {
 	})
 }
 
-// The voters of three companies need 3.5 ms for each event. Four collections read a fifth for 10 s.
+// The voters of three companies need 4 ms for each event. Four collections read a fifth for 10 s.
 func TestBacklogOfReadsDrainsAtOverloadedVoters(t *testing.T) {
 	require.SkipIfShort(t)
 	t.Parallel()
@@ -95,7 +95,7 @@ func TestBacklogOfReadsDrainsAtOverloadedVoters(t *testing.T) {
 	s.startOnVirtualMachines()
 	all := s.FindCollection("a+b+c+d")
 	for company := range ledger.CompanyID(3) {
-		s.setOrdererEventCost(ledger.ClusterID{Company: company + 1}, 3500*time.Microsecond)
+		s.setOrdererEventCost(ledger.ClusterID{Company: company + 1}, 4*time.Millisecond)
 	}
 	var transactions []*sim.Transaction
 	for index := range transactionCount {
