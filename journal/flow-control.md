@@ -83,4 +83,5 @@ Executors had up to 960 MiB, against 680. At 160,000 tx/s, `one-shard` had a p99
 - A saturated collection's light clients wait about 0.8 s in the firewall instead of 0.25.
 - The filters' delay rises to that queue, and falls only gradually. That probably causes the slower return to normal latency above.
 - One client's endless calls at the step limit now queue 330 ms at the executors instead of 100. The pauses that prevented that took the filters' delay for execution time.
-- Against orderers of v0.4.0, an overloaded route uses 91% of the executors instead of 93%, without the resumption. That lasts only until they are upgraded.
+- Against orderers of v0.4.0, an overloaded route used 91% of the executors instead of 93%, without the resumption. Growing by an eighth after the first rejection restored that.
+- Clients of v0.4.0 get no shares. Offered 60,000 tx/s on five busy cores, they completed 37,900 against 32,900 for the new SDK, in one checked run each.

@@ -19,6 +19,9 @@ const (
 	probePeriod, latenessSampleCount = 23 * time.Millisecond, 11
 	// A transaction takes about eventsPerTransaction successive events, each of which may wait maxUnloadedLateness on idle cores.
 	eventsPerTransaction, maxUnloadedLateness = 16, time.Millisecond
+	// At about affordableBlocksPerSecond, most of a remaining delay is stalls and the filters' deadlines, which fewer blocks do not
+	// shorten. The interval then grows by only 1/longDelayDivisor of the delay.
+	affordableBlocksPerSecond, longDelayDivisor = 256, 4
 	// An overload that persists at minBlocksPerSecond has another cause than the number of blocks.
 	minBlocksPerSecond = 32
 )
@@ -127,6 +130,7 @@ func (b *Budget) updateInterval() {
 	if timing.GetRemaining(increasePeriod*2/3, b.releasedAt, now) > 0 {
 		delay = max(delay, b.firewallDelay)
 	}
+	delay = min(delay, max(time.Duration(activeCount)*time.Second/affordableBlocksPerSecond, maxPeriod)+delay/longDelayDivisor)
 	if activeCount == 0 {
 		limit = 0
 	}

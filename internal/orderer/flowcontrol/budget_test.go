@@ -196,11 +196,11 @@ func TestShortOverloadCausesShortInterval(t *testing.T) {
 func TestIntervalFollowsLatenessAndActiveCollections(t *testing.T) {
 	b, _ := newTestBudget()
 	addSchedules(b, 200, partnerCluster.Company)
-	runProbe(b, b.schedules[:35], 10*time.Second, 17*time.Millisecond)
+	runProbe(b, b.schedules[:35], 10*time.Second, 33*time.Millisecond)
 	requireRequest(t, b, 250*time.Millisecond)
 	runProbe(b, b.schedules, 3*time.Second, 7*time.Millisecond)
 	requireRequest(t, b, 500*time.Millisecond)
-	runProbe(b, b.schedules, 3*time.Second, 100*time.Millisecond)
+	runProbe(b, b.schedules, 3*time.Second, 200*time.Millisecond)
 	requireRequest(t, b, MaxInterval)
 	runProbe(b, b.schedules[:16], MaxInterval+2*activityTimeout, 300*time.Millisecond)
 	requireRequest(t, b, 16*time.Second/minBlocksPerSecond)
@@ -215,10 +215,11 @@ func TestOnlyAFirewallThatDelaysAllSharedCollectionsCausesARequest(t *testing.T)
 		sharedCount int
 		expected    time.Duration
 	}{
-		"all are slow":                   {[]time.Duration{slow}, true, 30, 250 * time.Millisecond},
+		"all are slow":                   {[]time.Duration{slow}, true, 30, 6 * minInterval},
+		"all are very slow":              {[]time.Duration{TargetLatency}, true, 30, 250 * time.Millisecond},
 		"a fifth of the blocks is not":   {[]time.Duration{slow, slow, slow, slow, fast}, true, 30, 0},
 		"the private one is slow":        {[]time.Duration{slow}, false, 30, 0},
-		"only the private one is active": {[]time.Duration{slow}, false, 0, 6 * minInterval},
+		"only the private one is active": {[]time.Duration{slow}, false, 0, 4 * minInterval},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b, env := newTestBudget()

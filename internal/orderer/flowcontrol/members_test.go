@@ -23,7 +23,7 @@ func TestResumedSharedCollectionRevealsNoPrivateDelay(t *testing.T) {
 	}
 	runProbe(b, []*Schedule{private}, probePeriod, 0)
 	runWithSlowPrivateReleases(private)
-	requireRequest(t, b, 6*minInterval)
+	requireRequest(t, b, 4*minInterval)
 	require.NoError(t, b.HandleInterval(ownCluster.Orderer(2), &wire.BlockInterval{Step: uint32(b.controller.step), IsMeasurement: true}))
 	runWithSlowPrivateReleases(private, shared)
 	if steps := env.requestedSteps[partnerCluster.Orderer(0)]; len(steps) > 0 {
