@@ -86,3 +86,5 @@ The model's orderers need more CPU time than real ones at this rate, because its
   Following a single slow orderer would let a faulty one impose an interval.
 - A partner now sees a request once the shared collections' releases take over 110 ms, instead of 600. The private collection's latency never causes one that a partner sees, but punctual releases of any collection prevent one. A partner that delays its own collection can thus tell whether others are active.
 - In a cluster with a needed slow node that is not saturated, the median doubles while the p99 stays about equal.
+- **Without a fault, one slow cluster paces its partners.** After 60 s at 40,000 tx/s on 352 machines, two clusters' filters held releases for 140 to 170 ms. Shared blocks then waited 40 ms at the median, and the cross-cluster p99 was 293 ms instead of 155.
+  A threshold of 160 ms for requests would avoid that. It is untried, because the same requests probably protect the orderers at 200,000 tx/s, where no signal of their own comes early enough.
