@@ -126,7 +126,7 @@ func TestAuthorityKeyRotation(t *testing.T) {
 
 	accept := c.rotateAuthority("maker", "--discard-updates")
 	c.updateNodes("maker")
-	c.expectDirectoryFailure(`"maker+supplier"]; once their other members`, "maker", "company retire-authority")
+	c.expectDirectoryFailure(`"maker+supplier"`, "maker", "company retire-authority")
 	expectFailure(t, "not signed with the company's current authority key", "node", "apply", "--config", executors[0].GetConfigPath(), filepath.Join(c.writeUpdates("thief"), executors[0].Name))
 	c.expectDirectoryFailure("pass --replace-keys", "supplier", "%s", accept)
 	c.runAs("supplier", "%s --replace-keys", accept)

@@ -288,7 +288,7 @@ func (d *Directory) checkRotationStep() error {
 	var names []string
 	for _, collection := range member.Directory.Collections {
 		hasAdopted := func(state nodestate.Collection) bool { return state.AuthorityEpoch >= d.getAuthorityEpoch() }
-		if d.mayHaveStarted(collection.Name) && !d.isConfirmedByOrderers(collection.ID, hasAdopted) {
+		if (!collection.IsAbandoned || d.mayHaveStarted(collection.Name)) && !d.isConfirmedByOrderers(collection.ID, hasAdopted) {
 			names = append(names, collection.Name)
 		}
 	}

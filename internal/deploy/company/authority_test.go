@@ -3,6 +3,7 @@ package company
 import (
 	"bytes"
 	"math"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -163,7 +164,7 @@ func TestRetiredTLSAuthorityCertifiesNothing(t *testing.T) {
 
 	// While the old CA is trusted, it cannot redirect a node's updates.
 	redirected := c.buildState(firstOrderer)
-	redirected.EnvelopeKey = c.buildState(firstFilter).EnvelopeKey
+	redirected.Revision, redirected.EnvelopeKey = c.readConfig(firstOrderer).Revision, require.Value(envelope.DerivePublicKey(c.readConfig(firstFilter)))
 	c.requireNoError(c.confirmSignedState(redirected, stolen.Tls))
 	var profile profileFile
 	c.runSteps("a", func(d *Directory) error { profile = c.issueProfile(d, provision.ClientSpec{Name: "app"}); return nil })
@@ -286,4 +287,26 @@ func TestOneOrderersStateDoesNotConfirmFormat(t *testing.T) {
 		}, orderer)
 	}
 	require.Value(c.rotateAuthority("a", options))
+}
+
+func TestRetirementWaitsForCollectionWithoutBlocks(t *testing.T) {
+	t.Parallel()
+	c, recoveryKey := startPinnedCeremony(t)
+	require.Value(c.rotateAuthority("a", RotationOptions{RecoveryKeyPath: recoveryKey}))
+	c.updateNodes("first", c.listNodes()...)
+	c.requireNoError(os.RemoveAll(filepath.Join(c.root, "first"))) // A refused step would confirm its states of stopped nodes.
+	directory := require.Value(ledger.NewDirectory(c.readConfig(firstOrderer).Directory, crypto.NewSuite()))
+	retireAfter := func(adopted ...string) error {
+		c.confirmRunningNodes(func(state *nodestate.State) {
+			for _, name := range adopted {
+				state.Collections = append(state.Collections, nodestate.Collection{ID: directory.ComputeCollectionID(name), IsStarted: true, Format: ledger.Format5, AuthorityEpoch: 1})
+			}
+		}, c.listNodes()...)
+		return c.runStep("a", func(d *Directory) error {
+			_, err := d.RetireAuthority(false)
+			return err
+		})
+	}
+	c.requireError(retireAfter("a", "all"), `shows the new key in ["a+b"]`)
+	c.requireNoError(retireAfter("a", "all", "a+b"))
 }
