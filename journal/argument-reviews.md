@@ -122,15 +122,16 @@ These replaced tests are less strict than before, because the behavior has chang
 
 ## Delays by regret, requested intervals and authority keys
 
-This model-written review covers these mechanisms as they first landed. Its model wrote none of them, but wrote the fixes of the second and third findings.
+This model-written review covers these mechanisms as they first landed. Its model wrote none of them, but wrote the fixes of all findings but the first.
 
 | Argument | Verdict | Checked | Not checked |
 |---|---|---|---|
 | [The timing limit](../docs/internals/guarantees.md#proof), with delays by regret and joint polls | **Holds,** by reading | That certifications, ages and regrets reach a send time only through `reveal`; that the ceiling, the reviews' times and the choice of their questions follow from public values; the answers of an empty bucket | The leak through the machine's load, which the limit omits, was not measured again |
-| [Authority keys](../docs/internals/keys.md#authority-keys) | **Holds** in two scripts on real processes | Transfers during both companies' rotations; retries, old receipts and emptied disks; a restore from earlier stores; collections that were closed together or alone, also by v0.4.0; a partner that never accepts the key | A thief, beyond the project's tests. The random runs rotate no authority key |
+| [Authority keys](../docs/internals/keys.md#authority-keys) | **Holds** in two scripts on real processes | Transfers during both companies' rotations; retries, old receipts and emptied disks; a restore from earlier stores; collections that were closed together or alone, also by v0.4.0; a partner that never accepts the key | A thief, beyond the project's tests. One check of the promises with two adoptions, old and empty disks and power losses had no violation in 8,691 calls, but the committed random runs rotate no authority key |
 
 | Finding | Evidence | Now |
 |---|---|---|
 | A review of the delays ran before its tick's messages were written, for a time that depended on the certifications | 4 or 97 µs with 21 collections, and 38 or 1,512 µs with 450 | It has its own timer after the writes |
 | A partner that wrote once in 6 s learned the private collection's latency from the requested interval | The budget alone | Fixed: `TestResumedSharedCollectionRevealsNoPrivateDelay` |
 | A repeated `file put` stored its chunks again if the first attempt committed and was purged just after the lookup | Real processes | Fixed: `TestLoadsAndFiles` |
+| Honest executors stored a block's encapsulations in different orders, depending on which batches were streamed. A lagging peer then found no g+1 equal digests for that block, or reported an honest executor | 1 of 1,200 fresh seeds | Fixed by sorting: `TestStoredEncapsulationsDoNotDependOnTheirOrder` |

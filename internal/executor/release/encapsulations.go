@@ -1,6 +1,7 @@
 package release
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -40,6 +41,8 @@ func (b *Builder) setEncapsulations(record *Record, all []seal.Encapsulation) {
 		slices.Clone(all),
 		func(encapsulation seal.Encapsulation) bool { return isStored[encapsulation] },
 	)
+	// The order of all depends on which batches were streamed, but a peer copies a block only if g+1 executors have stored the same bytes.
+	slices.SortFunc(others, func(a, b seal.Encapsulation) int { return bytes.Compare(a[:], b[:]) })
 	record.Encapsulations = appendEncapsulations(nil, others)
 }
 
