@@ -82,6 +82,7 @@ func (m *machine) readRecord(a arguments) (data []byte, exists bool) {
 }
 
 func (m *machine) findWrittenKey(name string) int {
+	m.checkOutsideOpenSets(name)
 	index := m.findPermittedKey(Key{Name: name, IsWritten: true})
 	if index < 0 {
 		failf("%s%s does not declare write(%s)", m.call.Function, keysSuffix, quoteText(name))

@@ -125,6 +125,17 @@ func openSortedSet(m *machine, a arguments) starlark.Value {
 	return set
 }
 
+// checkOutsideOpenSets rejects a direct write to a record of an open set, whose pages are stored at the end of the call.
+func (m *machine) checkOutsideOpenSets(name string) {
+	m.chargeSteps(len(m.sets) * (1 + len(name)/128))
+	for _, set := range m.sets {
+		suffix, hasName := strings.CutPrefix(name, set.Root.Name)
+		if hasName && set.Root.Collection == "" && (suffix == "" || strings.HasPrefix(suffix, pageMarker)) {
+			failf("the record %s belongs to the sorted set %s, which this call has opened", quoteText(name), quoteText(set.Root.Name))
+		}
+	}
+}
+
 // protectsSortedSet reports whether neither another writer nor a purge can change a record of the set with name.
 func (p *Program) protectsSortedSet(name string) bool {
 	pagePrefix := name + pageMarker

@@ -118,6 +118,10 @@ func TestSortedSetOperationsAndErrors(t *testing.T) {
 		`ctx.sorted_set("set/b").add(1)`:                                      "not under PURGEABLE_PREFIXES",
 		`ctx.sorted_set("set/c").add(1)`:                                      "not under PURGEABLE_PREFIXES",
 		`s.add(1); return [s.add(m + 1) for m in s]`:                          "exceeded the limit",
+		`ctx.delete("set/a"); s.add(1)`:                                       `"set/a" belongs to the sorted set "set/a"`,
+		`s.add(1); ctx.put("set/a", "x")`:                                     `belongs to the sorted set "set/a"`,
+		`ctx.put_json("set/a#page{set/a}1", {})`:                              `belongs to the sorted set "set/a"`,
+		`ctx.sorted_set("set/d", "all"); ctx.put("set/d", "x"); ctx.put("set/ab", "y"); return "stored"`: `"stored"`,
 		`return s`: "has no JSON encoding",
 	} {
 		stored := map[string]string{"all:set/a": `{"size":1,"type":"string","last_page":0,"members":["x"]}`}
