@@ -34,6 +34,25 @@ Each figure is one run.
 | 3,600 cross-shard tx/s, which a threshold of 64 MiB/s left with the leader, and one of 48 does not: median / p99; MB/s of the busiest orderer | 129 / 184; 31 | 61 / 123; 12 |
 | The first second after a step from 300 to 50,000 tx/s, in the model of the full topology, once an origin with a backlog uses its lane without waiting for delivered blocks | 363 / 616 | 143 / 255 |
 
+A faulty relay that names other origins now costs each block about 25 ms. Its first block took 190 ms, because a fetch discarded the response from a peer's first connection.
+A follower seemed to send a large cross-shard batch twice over a slow link. That was the simulator, which did not count a message that waited for a first connection as pending.
+
+## Limits of one collection
+
+Each row is one simulated run of about a second, with executors that take no time. It shows whether the protocol has a limit of its own.
+
+| Members and shards | Offered tx/s | Median / p99, ms | Blocks/s |
+|---|---|---|---|
+| 4 x 4 | 150,000; 250,000 | 65 / 125; 62 / 113 | 28; 42 |
+| 3 x 4, in three sites 60 ms apart | 60,000; 120,000 | 200 / 271; 201 / 255 | 15; 15 |
+| 45 x 2, in three sites 60 ms apart | 5,000 | 197 / 259 | 15 |
+
+None of them saturated. By calculation, the protocol's limit is one block of 4 MiB for each notarization, about 60 MB/s between those sites. With 45 members an orderer sent 1,700 messages a second, and the busiest 37 MB/s.
+
+In the model of the full topology, `one-company` had a p99 of 532 ms at 25,000 tx/s with one shard, and of 442 to 625 ms at 125,000 with eight, both with a growing backlog. The model does not pack submissions,
+and its shard saturates at under half of the real rate, so that ratio of five is no result. Its busiest node was an orderer, with 1.9 cores against a mean of 1.1.
+We guessed that checkpoints limit eight shards, since a header counts the bytes of all of them. Counting only the largest section changed nothing there: the median at 150,000 tx/s was 532 ms instead of 554.
+
 ## Options that were not built
 
 | Option | Why not |
@@ -42,4 +61,5 @@ Each figure is one run.
 | Two relays in each cluster | Twice the bytes between companies, all the time |
 | Voters fetch the body after 20 ms instead of 100 | A voter cannot tell a slow relay from a lane that is busy verifying, and would then take over that lane's work. A follower knows whether it has the body |
 | Followers tell origins which peers answer pings slowly | It takes a second to notice, and misses single stalls. The notices of missed batches move origins off a slow relay anyway |
+| The lanes of a lagging member fetch its backlog | The seat does not verify certified blocks, and its link carries several times the 25 MB/s of 50,000 tx/s. On a limited link, both would fetch the same bodies |
 | A lane verifies cross-shard batches for the seat | At 3,600 tx/s that saves a voter an estimated 0.06 cores, at 24 µs for three of four signatures. The 250 reports that it would receive each second cost half of that, and a hop. `pinegate` has no cross-shard transaction in its largest collection |

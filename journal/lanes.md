@@ -22,7 +22,7 @@ A prototype without repair measured these costs at the busiest orderer, per tran
 
 | Decision | Alternative | Reason |
 |---|---|---|
-| A voter that lacks reports fetches the body itself | It asks its lane to fetch the body | That fallback is needed anyway for a stopped lane, so one mechanism repairs everything. The price: a member that has missed a period catches up through its seat, at the rate of one cluster |
+| A voter that lacks reports fetches the body itself. [Later](lane-relays.md), it asks its lane first | It asks its lane to fetch the body | That fallback is needed anyway for a stopped lane, so one mechanism repairs everything. The price: a member that has missed a period catches up through its seat, at the rate of one cluster |
 | A stored height replaces reports for a certified block | A restarted voter fetches all bodies | It would fetch the other shards' batches of its whole outage. A test counts none |
 | A forged recovery batch voids no report | Voters refuse it, as in a private collection | Partners do not have a follower's key. Voiding on any such batch would let one orderer starve every lane |
 | A backfill accepts omitted bodies, and readiness waits for the lanes' heights | Refuse such pages | The anchor arrives before the log exists, and an honest peer may have only the digests |

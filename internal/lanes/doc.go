@@ -7,6 +7,7 @@
 //   - Router decides, at an origin, which batches travel in the lane and which relays they avoid.
 //     At the leader it decides which origins' batches do not.
 //   - ReportTable counts, at a voter, the reports of each batch.
+//   - RequestTable decides, at a follower, which batches enough voters have asked it to fetch.
 //   - StatusTable has the heights that the company's other clusters have stored, and detects a cluster that does not report.
 //
 // Invariants:
