@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -17,8 +18,14 @@ func encodeWithoutBatches(block *consensus.Block) *wire.Block {
 	return &wire.Block{Header: block.Header.Encoded, Certificate: block.Certificate, OmittedDigests: [][]byte{ledger.JoinDigests(block.Batches), nil}}
 }
 
+// Format 4 has no lanes, and so collects the batches in another way.
 func TestOmittedBatchesAreFetchedOnlyForFinalBlockWithTheirDigests(t *testing.T) {
-	f := newFixture(2)
+	for _, format := range []ledger.Format{ledger.Format4, ledger.CurrentFormat} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { checkOmittedBatches(t, newFixtureInFormat(2, format)) })
+	}
+}
+
+func checkOmittedBatches(t *testing.T, f *fixture) {
 	block, other := f.buildBlock(1, f.getGenesis(), f.buildBatch(1)), f.buildBlock(1, f.getGenesis(), f.buildBatch(2))
 	block.Certificate, other.Certificate = f.certifyBlock(kindFinalize, block), f.certifyBlock(kindNotarize, other)
 	child := f.buildBlock(1, block.Header)

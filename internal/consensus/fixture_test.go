@@ -42,12 +42,17 @@ type fixture struct {
 }
 
 func newFixture(clusterCount int) *fixture {
+	return newFixtureInFormat(clusterCount, ledger.CurrentFormat)
+}
+
+func newFixtureInFormat(clusterCount int, format ledger.Format) *fixture {
 	spec := provision.Spec{ShardCount: 1, OrdererFaults: 1, CheckpointBytes: ledger.DefaultCheckpointBytes}
 	for index := range clusterCount {
 		spec.Companies = append(spec.Companies, fmt.Sprintf("company%d", index))
 	}
 	spec.Collections = []provision.Collection{{Name: "all", Members: spec.Companies}}
-	consortium := provisiontest.NewConsortium(fastcrypto.NewSuite(), spec)
+	options := provision.Options{GetAddress: provisiontest.GetUnusedAddress, Format: format}
+	consortium := require.Value(provision.ProvisionConsortium(provisiontest.NewEnvironment(fastcrypto.NewSuite()), spec, options))
 	f := &fixture{member: consortium.GetMember(1), directory: consortium.GetMember(1).Directory, signers: map[ledger.NodeID]crypto.Signer{}}
 	f.collection = f.directory.FindCollection(f.directory.ComputeCollectionID("all"))
 	f.committee = consensus.NewCommittee(f.directory.Parameters, f.collection)
