@@ -79,6 +79,9 @@ func (d *Directory) RotateAuthority(options RotationOptions) (fingerprint string
 	if _, authority.NextPin, err = d.loadPinnedKey(cmp.Or(options.NextRecoveryKeyPath, options.RecoveryKeyPath)); err != nil {
 		return "", err
 	}
+	if err := d.checkRecoveryKeyChange(options); err != nil {
+		return "", err
+	}
 	if options.IsAfterTheft {
 		d.state.LaterRevisions = nil
 	}

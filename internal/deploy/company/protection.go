@@ -67,6 +67,25 @@ func (d *Directory) saveState() error {
 	return writeJSON(path, storedState{encryptedVersion, *file}, 0o600)
 }
 
+// opensWith reports whether the identity or the recovery key at path decrypts the stored state.
+func (d *Directory) opensWith(path string) bool {
+	return (&Directory{path: d.path}).readState(vault.Secrets{IdentityPath: path}) == nil
+}
+
+// checkRecoveryKeyChange requires that the next recovery key opens the directory, and that the replaced one, which may be stolen, does not.
+func (d *Directory) checkRecoveryKeyChange(options RotationOptions) error {
+	const remedy = `first run "cordon company protect --secret-key %s" with a new passphrase or --new-identity`
+	switch earlier, next := options.RecoveryKeyPath, options.NextRecoveryKeyPath; {
+	case next == "" || !d.IsEncrypted():
+		return nil
+	case !d.opensWith(next):
+		return fmt.Errorf("nothing was changed, because %s would not open the directory or its backups; "+remedy, next, next)
+	case d.opensWith(earlier):
+		return fmt.Errorf("nothing was changed, because %s would still open the directory, and so its new keys; "+remedy, earlier, next)
+	}
+	return nil
+}
+
 // IsEncrypted is false for a directory of v0.4.0 or earlier until Protect, and for that of a development deployment.
 func (d *Directory) IsEncrypted() bool { return d.vaultKey != nil }
 

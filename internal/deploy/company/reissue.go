@@ -57,6 +57,10 @@ func (d *Directory) ReissueClient(profilePath, newName, outputPath string) error
 	client := provision.ClientSpec{Name: record.Name, Follows: record.Following != nil, Format1Keys: format1Keys}
 	var profile *wire.ClientProfile
 	if addsCollections := client.Follows && hasAllRevocations; d.isEarlierProfile(original) {
+		if client.Follows && !hasAllRevocations {
+			d.warnings = append(d.warnings, `the new profile lacks the collections that the earlier one has learned, because the directory may lack revocations; `+
+				`compare "cordon client list" with your records, run "cordon company resume-clients", and reissue it again`)
+		}
 		record.copyPermissions(&client)
 		profile, err = member.ReissueEarlierProfile(d.env, original, client, record.ExpiresAt.Unix(), addsCollections, d.findOrdererAddress)
 	} else {
