@@ -21,8 +21,8 @@ import (
 type openedProfile struct {
 	content *wire.ClientProfile
 	ledger  *client.Client
-	// rights has the encoded credentials, without the key and the validity period that a renewal changes.
-	rights    []string
+	// rights maps each encoded credential, without the fields that a renewal changes, to its readable dependencies.
+	rights    map[string][]uint64
 	readiness readiness
 }
 
@@ -167,13 +167,8 @@ func (p *openedProfile) reopenProfile(path string) (next *openedProfile, err err
 	if next.content, err = config.LoadClientProfile(path); err != nil || p != nil && proto.Equal(p.content, next.content) {
 		return p, err
 	}
-	for _, signed := range next.content.Credentials {
-		var credential wire.Credential
-		if err := credential.UnmarshalVT(signed.GetCredential()); err != nil {
-			return nil, fmt.Errorf("profile %s: %w", path, err)
-		}
-		credential.PublicKey, credential.NotBefore, credential.NotAfter, credential.Format1ClientIds = nil, 0, 0, nil
-		next.rights = append(next.rights, string(wire.Encode(&credential)))
+	if next.rights, err = listRights(next.content.Credentials); err != nil {
+		return nil, fmt.Errorf("profile %s: %w", path, err)
 	}
 	if p == nil {
 		next.ledger, err = client.Open(path)
@@ -183,9 +178,32 @@ func (p *openedProfile) reopenProfile(path string) (next *openedProfile, err err
 	return next, err
 }
 
-// hasRightsOf reports whether p has each credential of earlier, or a renewal of it.
+func listRights(credentials []*wire.SignedCredential) (map[string][]uint64, error) {
+	rights := map[string][]uint64{}
+	for _, signed := range credentials {
+		var credential wire.Credential
+		if err := credential.UnmarshalVT(signed.GetCredential()); err != nil {
+			return nil, err
+		}
+		dependencies := credential.ReadableDependencies
+		credential.PublicKey, credential.NotBefore, credential.NotAfter, credential.Format1ClientIds, credential.ReadableDependencies = nil, 0, 0, nil, nil
+		right := string(wire.Encode(&credential))
+		rights[right] = append(rights[right], dependencies...)
+	}
+	return rights, nil
+}
+
+// hasRightsOf reports whether p has each credential of earlier, or a renewal of it, which may read further dependencies.
 func (p *openedProfile) hasRightsOf(earlier *openedProfile) bool {
-	return p == earlier || !slices.ContainsFunc(earlier.rights, func(right string) bool { return !slices.Contains(p.rights, right) })
+	if p == earlier {
+		return true
+	}
+	for right, required := range earlier.rights {
+		if held, found := p.rights[right]; !found || slices.ContainsFunc(required, func(id uint64) bool { return !slices.Contains(held, id) }) {
+			return false
+		}
+	}
+	return true
 }
 
 // addCallers reuses the unchanged callers of previous, so that their streams continue.
