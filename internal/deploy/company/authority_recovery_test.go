@@ -1,6 +1,7 @@
 package company
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -61,4 +62,19 @@ func TestReissueFromCopyReportsOmittedCollections(t *testing.T) {
 			return nil
 		})
 	}
+}
+
+func TestKnownBugRecoveredDirectoryWithFollowersHasNoOpenStep(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.runSteps("a", func(d *Directory) error {
+		c.issueProfile(d, provision.ClientSpec{Name: "app", Follows: true})
+		return nil
+	})
+	c.backUpDirectory()()
+	var violation error
+	if !c.hasNextStep("resume-clients") {
+		violation = errors.New("no step asks for resume-clients, without which no profile learns a collection")
+	}
+	require.ExpectFailure(t, violation, "no step asks")
 }
