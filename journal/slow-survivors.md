@@ -47,6 +47,7 @@ A 32-core machine ran the following with shortened phases and fewer records. Its
 | `pallets`, `steady`: cross-cluster p99; `peak`: tx/s | 847 and 583; 2,827 and 3,269 | v0.4.0: 22,494; 2,892 |
 | `one-shard` at 160,000 tx/s: p99 | 209, 226, 228, 277, 499, **1,277, 1,736, and two runs that dropped load** | The host took the most time in the last two. The model shows no change with 45% of stalls |
 | A lagging executor's peer is killed: longest gap | 503, 641, 765. On five busy cores: 755, 873, 1,298 | |
+| Bursts of 3x and 10x, once each: seconds from the drain to a normal latency | `small` 4 and 3; `many-keys` 2 and 5; `large-values` **26** and 6; `large-reads` **not within its phases of 15 s** | A light client's median was 0.4 to 2.4 s |
 | The leader is late or stopped, four ways; a slow and a lying filter: p99 against fault-free | 0.97 to 1.09; 1.06 and 1.06 | |
 
 ## What failed
