@@ -54,6 +54,13 @@ Cells are the stage's median in ms from second 150 to 450, as the mean of five s
 In the first run at 40,000 tx/s, row 1 certified in 6.8 / 16 ms and had a delay of 21, and row 0 one of 32. The filters spent only 1.9 to 2.8 of their 5 bit/s at a balance of 915,
 since those machines' tail was lighter than the model's. That build lacked the high price of the next section.
 
+In a longer run the delays ratcheted up, from 25 and 36 ms to 35 and 57 within 45 s, while the filters spent 1.2 bit/s at a balance of 870. The price followed only the balance, which takes a minute to rise.
+It now anticipates that rise while a filter spends under half of its budget. That changes no figure of the model by more than 3%, and has not run on separate machines.
+Anticipating at any rate below the budget lengthened the healthy median by 4 ms.
+
+In [the model of the full topology](full-size-model.md), ten seconds of the peak had a firewall stage of 69 / 126 and 65 / 142 ms with two seeds, against 51 / 92 and 54 / 116 with the earlier policy.
+Row 0 rises in large steps to cover row 1's late releases, and takes over 10 s to fall. Falling at a regret of 20 bits instead of 35 did not change that.
+
 ## Light loads
 
 The queueing model of `experiments/timingchannel` has one transaction per block. Cells are the firewall's median in ms, in five minutes after a warm-up of as long.

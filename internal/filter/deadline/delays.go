@@ -13,6 +13,8 @@ const (
 	// times its 20th power. The misses then cost about half of that, so the balance settles where they cost the budget.
 	// The last term makes a lightly loaded filter spend what its full bucket would lose.
 	emptyPrice, fillPrice, surplusPrice = 0.5, 9, 60
+	// From minPredictedFill, the price uses the fill ratio that twice the spending of the last spendingPeriod would give after predictionTime.
+	minPredictedFill, spendingPeriod, predictionTime = 0.5, 15 * time.Second, 2 * time.Minute
 	// latencyPrice.excessBits is excessPriceRatio times that. It is
 	// at least minExcessPrice, so that no delay covers long stalls whose misses are affordable.
 	excessPriceRatio, minExcessPrice = 0.3, 1.2
@@ -50,6 +52,9 @@ type delayTable struct {
 	isLagging []bool
 
 	isSharedChanged, isOwnChanged, isOwnAdded predictor
+	// recentBits is the spending through recentAt, which decays with spendingPeriod. spentBits was the total then.
+	recentBits, spentBits float64
+	recentAt              time.Time
 }
 
 func newDelayTable(innerRowCount int, groups []groupSet) delayTable {
@@ -73,8 +78,22 @@ func (t *delayTable) noteBacklog(collectionIndex int, isLate bool) {
 	t.isReviewed[collectionIndex] = t.isReviewed[collectionIndex] || isLate || t.own[collectionIndex] > 0
 }
 
-func computeLatencyPrice(bits *bucket) latencyPrice {
-	fill, scale := bits.balance/bits.capacity, bits.bitsPerSecond/5
+// predictFill returns the bucket's fill ratio, or a higher one while the filter spends under half of its budget.
+func (t *delayTable) predictFill(bits *bucket, now time.Time) float64 {
+	if t.recentAt.IsZero() {
+		t.recentBits, t.recentAt = bits.bitsPerSecond*spendingPeriod.Seconds(), now
+	}
+	t.recentBits = t.recentBits*math.Exp(-now.Sub(t.recentAt).Abs().Seconds()/spendingPeriod.Seconds()) + bits.spentBits - t.spentBits
+	t.recentAt, t.spentBits = now, bits.spentBits
+	fill, savedBitsPerSecond := bits.balance/bits.capacity, bits.bitsPerSecond-2*t.recentBits/spendingPeriod.Seconds()
+	if fill < minPredictedFill {
+		return fill
+	}
+	return min(fill+max(savedBitsPerSecond, 0)*predictionTime.Seconds()/bits.capacity, 1)
+}
+
+func computeLatencyPrice(bits *bucket, fill float64) latencyPrice {
+	scale := bits.bitsPerSecond / 5
 	ratioBits := emptyPrice + fillPrice*fill + surplusPrice*math.Pow(fill, 20)
 	return latencyPrice{scale * ratioBits, scale * max(excessPriceRatio*ratioBits, minExcessPrice)}
 }
@@ -118,7 +137,7 @@ func revealLevel(bits *bucket, isChanged *predictor, current, secret level) leve
 func (t *delayTable) reviewLevels(bits *bucket, periodBits float64, now time.Time) {
 	e := &t.estimator
 	t.ceiling = ceilingLevel + level(ceilingLevelsPerFill*max(ceilingFill-bits.balance/bits.capacity, 0))
-	e.endPeriod(t.shared, t.own, periodBits, computeLatencyPrice(bits), now)
+	e.endPeriod(t.shared, t.own, periodBits, computeLatencyPrice(bits, t.predictFill(bits, now)), now)
 	if next := revealLevel(bits, &t.isSharedChanged, t.shared, e.chooseSharedLevel(t.shared, t.getChangeRule(bits, t.shared))); next != t.shared {
 		t.setSharedLevel(next)
 	}

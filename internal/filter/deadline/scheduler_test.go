@@ -14,7 +14,7 @@ const usualLatency = 10 * time.Millisecond
 func newSettledDriver(collectionCount int) *driver {
 	d := newDriver(collectionCount)
 	d.interval = max(blockInterval, time.Duration(collectionCount)*Resolution)
-	d.runFor(20*time.Second, useLatency(usualLatency))
+	d.runFor(12*time.Second, useLatency(usualLatency))
 	return d
 }
 
@@ -244,5 +244,16 @@ func TestPollsDoNotWaitForAnAlmostEmptyBucket(t *testing.T) {
 		if age > outageTime+2*maxPollPeriod {
 			t.Errorf("%d collections: after an outage of %v, a release waits for %v", collectionCount, outageTime, age)
 		}
+	}
+}
+
+// A slow minute raises the delay by a quarter. The bucket is too low for a high price, and would take over a minute to fill.
+func TestDelayFallsSoonWhileTheBudgetIsUnspent(t *testing.T) {
+	d := newSettledDriver(21)
+	d.runFor(time.Minute, useLatency(usualLatency*5/4))
+	d.bucket.balance = 0.6 * d.bucket.capacity
+	before := d.GetDelay(0)
+	if d.runFor(12*time.Second, useLatency(usualLatency)); d.GetDelay(0) >= before {
+		t.Errorf("the delay was %v, and is still %v with %.0f bits", before, d.GetDelay(0), d.bucket.balance)
 	}
 }
