@@ -79,4 +79,5 @@ The firewall's delay absorbed most of each gain, so neither was built.
 
 ## Changes since the trial
 
-A long delay now counts by a quarter in the requested interval. That has not run on separate machines.
+A long delay now counts by a quarter in the requested interval, and a filter [lowers its delay sooner](release-delay.md) while most of its budget is unspent. Neither has run on separate machines.
+A request that follows the modelled utilization helped T2 in the model, but would show partners a cluster's volume without any overload, so it [stays an experiment](slow-survivors.md).
