@@ -81,3 +81,16 @@ The firewall's delay absorbed most of each gain, so neither was built.
 
 A long delay now counts by a quarter in the requested interval, and a filter [lowers its delay sooner](release-delay.md) while most of its budget is unspent. Neither has run on separate machines.
 A request that follows the modelled utilization helped T2 in the model, but would show partners a cluster's volume without any overload, so it [stays an experiment](slow-survivors.md).
+
+## One shard on one machine
+
+`one-shard` ran with steps of 8 s on a 32-core virtual machine, alternating with v0.4.0 four times. Every history passed the check.
+
+| Run | Seconds that the cores waited for the host | v0.4.0 at 160,000 tx/s | 982146d5 |
+|---|---|---|---|
+| 1 | 133; 33 | 1,637 / 3,488 | 195 / 437 |
+| 2 | 142; 18 | Dropped load | 181 / 402 |
+| 3 | 8; 120 | 133 / 187 | Dropped load |
+| 4 | 0.4; 0.3 | 127 / 181 | 152 / 225 |
+
+The host decides L3 in both versions. In the one quiet pair, the median is 16 to 21% higher than v0.4.0's from 40,000 tx/s on, with 6% less CPU time. The cause has not been determined.
