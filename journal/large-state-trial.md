@@ -51,3 +51,10 @@ The load alone takes 0.55 cores of a peer.
 ## Readers
 
 The same machines took 30,000 writes of 200 bytes a second. One more machine with 2 cores ran each reader in turn, behind a round trip of 100 ms. [The note on reading ahead](read-ahead.md#on-separate-machines) has the results.
+
+## A snapshot beyond the page cache
+
+### Question
+
+Do the bounds hold, and does v0.4.0 miss them, if the values of the snapshot of 12 million records exceed the memory that the page cache can use?
+One machine cannot answer that for a rebuild, and has so far imitated it by evicting files.

@@ -7,6 +7,7 @@ The last machine runs a reader of readers.py in each phase that has its name, as
 """
 import argparse
 import json
+import mmap
 import os
 import shutil
 import subprocess
@@ -27,6 +28,7 @@ parser.add_argument("--state-directory", type=Path, required=True)
 parser.add_argument("--output-prefix", help="the start of the paths of this run's files")
 parser.add_argument("--start-at", type=int, help="Unix seconds; allow 20 s")
 parser.add_argument("--empty-at", type=int, help="seconds after the start")
+parser.add_argument("--held-memory-mb", type=int, default=0, help="memory of each executor's machine that neither the node nor the page cache may use")
 parser.add_argument("--drain-s", type=int, default=15, help="how long the nodes run after the last phase")
 parser.add_argument("--generator", type=Path, help="the program that offers the load, if not the trial's")
 arguments = parser.parse_args()
@@ -65,7 +67,9 @@ def take_sample(pid: int) -> dict[str, object]:
     status = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout or "{}")
     process, machine = Path(f"/proc/{pid}/stat").read_text().split(), [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
     disk = dict(line.split(": ") for line in Path(f"/proc/{pid}/io").read_text().splitlines())
+    memory_kb = {line.split(":")[0]: int(line.split()[1]) for line in Path("/proc/meminfo").read_text().splitlines()}
     return {
+        "page_cache_mb": memory_kb["Cached"] * 1024 // 10**6,
         "time_s": round(time.time() - arguments.start_at, 1), "ready": status.get("ready"), "collections": status.get("collections"), "reason": status.get("reason"),
         "process_cpu_s": (int(process[13]) + int(process[14])) / 100, "idle_s": machine[3] / 100, "iowait_s": machine[4] / 100, "steal_s": machine[7] / 100,
         "resident_mb": int(process[23]) * os.sysconf("SC_PAGE_SIZE") // 10**6, "used_disk_mb": shutil.disk_usage(node_directory).used // 10**6,
@@ -75,6 +79,8 @@ def take_sample(pid: int) -> dict[str, object]:
 
 def run_node() -> None:
     reset_node()
+    held_bytes = arguments.held_memory_mb * 10**6 if "executor" in node else 0
+    held_memory = mmap.mmap(-1, max(held_bytes, 1), flags=mmap.MAP_PRIVATE | mmap.MAP_POPULATE)
     process, empty_at = start_node(), arguments.empty_at if node.endswith("executor0") else None
     end_time = arguments.start_at + sum(phase["duration_s"] for phase in json.loads(arguments.workload.read_text())["phases"])
     with open(f"{arguments.output_prefix}.samples.jsonl", "w", buffering=1) as samples:
@@ -88,6 +94,7 @@ def run_node() -> None:
             print(json.dumps(take_sample(process.pid)), file=samples)
     time.sleep(arguments.drain_s)
     process.kill()
+    held_memory.close()
 
 
 def run_generator() -> None:
