@@ -28,6 +28,14 @@ GENERATOR_LEAD_S = 22
 HISTORY_TIMEOUT_S = 400
 
 
+def copy_node_file(source: str, destination: str) -> None:
+    """Link the tables of preloaded records, which never change, and copy every other file."""
+    if Path(source).name.startswith("genesis-"):
+        os.link(source, destination)
+    else:
+        shutil.copy2(source, destination)
+
+
 class Machine:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.arguments = arguments
@@ -94,11 +102,20 @@ class Machine:
         self.sleep_until(start_s)
         self.get_output_path(f"{self.node}.pprof").write_bytes(self.request_node("GET", f"/debug/pprof/profile?seconds={int(duration_s)}"))
 
-    def run_node(self) -> None:
+    def reset_node(self) -> None:
+        """Preload the node in a trial directory's first run, and restore that state in its later runs."""
         self.kill_process()
         shutil.rmtree(self.node_directory, ignore_errors=True)
+        preloaded_directory = self.arguments.state_directory / "preloaded" / self.arguments.trial_directory.name
+        if preloaded_directory.exists():
+            shutil.copytree(preloaded_directory, self.node_directory, copy_function=copy_node_file)
+            return
         subprocess.run([self.cordon, "bench", "preload", *self.workload_flags, "--config", self.deployment / "nodes" / self.node / "config.json",
                         "--output", self.node_directory], check=True)
+        shutil.copytree(self.node_directory, preloaded_directory, copy_function=copy_node_file)
+
+    def run_node(self) -> None:
+        self.reset_node()
         self.start_node()
         print(f"started {self.arguments.start_at - time.time():.0f} s before the load", flush=True)
         actions: dict[str, Callable[[float, float], None]] = {"killed": self.apply_fault, "traced": self.take_trace, "profiled": self.take_profile}
@@ -165,14 +182,19 @@ def main() -> None:
     parser.add_argument("label")
     parser.add_argument("trial_directory", type=Path, help="the output of prepare.py")
     parser.add_argument("workload", type=Path, help="an output of write_runs.py")
-    parser.add_argument("--start-at", type=int, required=True, help=f"Unix seconds; allow for the preload, and {GENERATOR_LEAD_S} s more")
+    action = parser.add_mutually_exclusive_group(required=True)
+    action.add_argument("--start-at", type=int, help=f"Unix seconds; allow for the first run's preload, and {GENERATOR_LEAD_S} s more")
+    action.add_argument("--preload", action="store_true", help="only preload, so that no run has to allow for it")
     parser.add_argument("--end-at", type=int, help="Unix seconds at which the node or generator is killed, so that it cannot disturb the next run")
     parser.add_argument("--address", required=True, help="this machine's")
     parser.add_argument("--sampler", type=Path, required=True, help="the program experiments/sampler")
     parser.add_argument("--state-directory", type=Path, required=True, help="the same for all runs")
     parser.add_argument("--output-directory", type=Path, required=True)
     machine = Machine(parser.parse_args())
-    if machine.node:
+    if machine.arguments.preload:
+        if machine.node:
+            machine.reset_node()
+    elif machine.node:
         machine.run_node()
     elif machine.arguments.address in machine.trial["generators"]:
         machine.run_generator()

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Write the workloads of a trial on the full topology, or on some of its companies."""
+"""Write the workloads of a trial on the full topology or on some of its companies, and those of trials on other topologies."""
 import argparse
 import json
 from pathlib import Path
@@ -31,6 +31,7 @@ def list_runs() -> dict[str, list[Phase]]:
     start = [Phase("idle", 5, 90, mix), Phase("gap-warmup", 5, 10_000, mix), Phase("gap-settle", 15, 40_000, mix)]
     faults = [*start, *(Phase(name, 15, 40_000, mix) for name in ("peak", "killed", "return"))]
     return {
+        "peak": [*start, Phase("peak", 15, 40_000, mix)],
         "faults": faults,
         "targets": [
             *faults, Phase("dependency-reads", 10, 40_000, get_mix("dependency-reads")), Phase("only-all", 10, 50_000, writes_to_all),
@@ -48,6 +49,20 @@ def list_runs() -> dict[str, list[Phase]]:
             Phase("wide-transactions", 15, 40_000, get_mix("wide-transactions")),
         ],
     }
+
+
+def build_national_run() -> dict[str, Any]:
+    mix = get_mix("national-network-45")
+    phases = [Phase("gap-warmup", 10, 3_000, mix), Phase("gap-settle", 15, 12_000, mix), Phase("steady", 15, 12_000, mix),
+              Phase("profiled", 6, 12_000, mix), Phase("double", 10, 24_000, mix), Phase("peak", 15, 48_000, mix)]
+    return load_workload("national-network-45") | {"phases": [phase._asdict() for phase in phases]}
+
+
+def build_company_run(shard_count: int, rates: list[int]) -> dict[str, Any]:
+    """Raise the rate of one company until it is saturated. With one shard, the cross-shard transactions stay within it."""
+    mix = [entry | {"shard_span": min(entry["shard_span"], shard_count)} for entry in get_mix("one-company")]
+    phases = [Phase("gap-warmup", 4, rates[0] // 2, mix), Phase("profiled", 6, rates[0], mix), *(Phase(f"rate-{rate}", 7, rate, mix) for rate in rates)]
+    return load_workload("one-company") | {"shards": shard_count, "phases": [phase._asdict() for phase in phases]}
 
 
 def restrict_companies(workload: dict[str, Any], companies: list[str]) -> None:
@@ -77,12 +92,18 @@ def main() -> None:
     parser.add_argument("--companies", type=lambda text: text.split(","), help="keep only these, separated by commas")
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
-    for name, phases in list_runs().items():
-        workload = load_workload("pinegate") | {"seed": arguments.seed, "phases": [phase._asdict() for phase in phases]}
-        if arguments.companies:
+    workloads = {name: load_workload("pinegate") | {"phases": [phase._asdict() for phase in phases]} for name, phases in list_runs().items()}
+    if arguments.companies:
+        for workload in workloads.values():
             restrict_companies(workload, arguments.companies)
-        (arguments.output_directory / f"{name}.json").write_text(json.dumps(workload))
-        print(name, sum(phase.duration_s for phase in phases), "s")
+    workloads |= {
+        "national": build_national_run(),
+        "one-shard": build_company_run(1, [30_000, 40_000, 50_000, 60_000, 80_000]),
+        "eight-shards": build_company_run(8, [150_000, 200_000, 250_000, 300_000, 400_000]),
+    }
+    for name, workload in workloads.items():
+        (arguments.output_directory / f"{name}.json").write_text(json.dumps(workload | {"seed": arguments.seed}))
+        print(name, sum(phase["duration_s"] for phase in workload["phases"]), "s")
 
 
 if __name__ == "__main__":
