@@ -160,9 +160,21 @@ func TestOnlyAnHonestNoticeRotatesRelay(t *testing.T) {
 		elapsed        time.Duration
 		expectedOffset int
 	}{{0, 0, 0}, {0, time.Second, 0}, {1, time.Minute, 0}, {2, time.Minute, 1}, {0, time.Minute, 1}, {1, time.Minute, 1}} {
-		router.NoteMissedBatch(lane.Orderer(test.index), parameters.OrdererFaults, startTime.Add(test.elapsed))
+		router.NoteMissedBatch(lane.Orderer(test.index), lane, parameters.OrdererFaults, startTime.Add(test.elapsed))
 		if offset := router.GetRelayOffset(lane); offset != test.expectedOffset {
 			t.Errorf("after notice %d the offset is %d, expected %d", step, offset, test.expectedOffset)
+		}
+	}
+}
+
+// The lane and the seat can each have a faulty orderer.
+func TestNoticesOfLaneAndSeatAreCountedSeparately(t *testing.T) {
+	var router lanes.Router
+	seat := ledger.ClusterID{Company: lane.Company, Shard: lane.Shard + 1}
+	for step, notifier := range []ledger.NodeID{lane.Orderer(0), seat.Orderer(1), seat.Orderer(2)} {
+		router.NoteMissedBatch(notifier, lane, parameters.OrdererFaults, startTime)
+		if offset, expected := router.GetRelayOffset(lane), step/2; offset != expected || router.GetRelayOffset(seat) != 0 {
+			t.Errorf("after notice %d the offsets are %d and %d, expected %d and 0", step, offset, router.GetRelayOffset(seat), expected)
 		}
 	}
 }

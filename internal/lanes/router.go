@@ -34,8 +34,9 @@ type relayState struct {
 	offset    int
 	rotatedAt time.Time
 	// notifiers has a bit for the index of each orderer that has sent a notice since countedSince.
-	notifiers    uint32
-	countedSince time.Time
+	// seatNotifiers is the same for the member's voters, if they are another cluster.
+	notifiers, seatNotifiers uint32
+	countedSince             time.Time
 }
 
 // delayState is what a leader knows about the blocks that one origin has delayed.
@@ -78,22 +79,27 @@ func (r *Router) NoteDelivered(header *ledger.Header, voterCount, busyBytesPerSe
 // IsBusy reports whether small batches travel in the lane too. The route through the leader is shorter, but does not scale.
 func (r *Router) IsBusy() bool { return r.isBusy }
 
-// NoteMissedBatch takes an orderer's notice that it had to fetch a batch of this origin. The notices of f+1 orderers replace the relay in their cluster.
-func (r *Router) NoteMissedBatch(notifier ledger.NodeID, faultBound int, now time.Time) {
-	state := r.relays[notifier.Cluster()]
+// NoteMissedBatch takes the notice that notifier had to fetch a batch which this origin sent to a relay in cluster.
+// notifier belongs to cluster or to that member's seat. The notices of f+1 orderers of either one replace the relay.
+func (r *Router) NoteMissedBatch(notifier ledger.NodeID, cluster ledger.ClusterID, faultBound int, now time.Time) {
+	state := r.relays[cluster]
 	if timing.GetRemaining(rotationPeriod, state.rotatedAt, now) > 0 {
 		return
 	}
 	if timing.GetRemaining(noticeLifetime, state.countedSince, now) == 0 {
-		state.notifiers, state.countedSince = 0, now
+		state.notifiers, state.seatNotifiers, state.countedSince = 0, 0, now
 	}
-	if state.notifiers |= 1 << notifier.Index(); bits.OnesCount32(state.notifiers) > faultBound {
+	notifiers := &state.notifiers
+	if notifier.Cluster() != cluster {
+		notifiers = &state.seatNotifiers
+	}
+	if *notifiers |= 1 << notifier.Index(); bits.OnesCount32(*notifiers) > faultBound {
 		state = relayState{offset: state.offset + 1, rotatedAt: now}
 	}
 	if r.relays == nil {
 		r.relays = map[ledger.ClusterID]relayState{}
 	}
-	r.relays[notifier.Cluster()] = state
+	r.relays[cluster] = state
 }
 
 // GetRelayOffset returns how many orderers after the one with the origin's index the preferred relay in cluster is.

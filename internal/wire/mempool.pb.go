@@ -737,6 +737,7 @@ type LaneMessage struct {
 	//	*LaneMessage_Status
 	//	*LaneMessage_MissedBatch
 	//	*LaneMessage_FetchRequest
+	//	*LaneMessage_UnreportedBatch
 	Body          isLaneMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -824,6 +825,15 @@ func (x *LaneMessage) GetFetchRequest() *LaneFetchRequest {
 	return nil
 }
 
+func (x *LaneMessage) GetUnreportedBatch() bool {
+	if x != nil {
+		if x, ok := x.Body.(*LaneMessage_UnreportedBatch); ok {
+			return x.UnreportedBatch
+		}
+	}
+	return false
+}
+
 type isLaneMessage_Body interface {
 	isLaneMessage_Body()
 }
@@ -852,6 +862,11 @@ type LaneMessage_FetchRequest struct {
 	FetchRequest *LaneFetchRequest `protobuf:"bytes,5,opt,name=fetch_request,json=fetchRequest,proto3,oneof"`
 }
 
+type LaneMessage_UnreportedBatch struct {
+	// From a voter to an origin of another shard: the sender has lacked the reports for one of its single-shard batches.
+	UnreportedBatch bool `protobuf:"varint,6,opt,name=unreported_batch,json=unreportedBatch,proto3,oneof"`
+}
+
 func (*LaneMessage_Report) isLaneMessage_Body() {}
 
 func (*LaneMessage_StatusRequest) isLaneMessage_Body() {}
@@ -861,6 +876,8 @@ func (*LaneMessage_Status) isLaneMessage_Body() {}
 func (*LaneMessage_MissedBatch) isLaneMessage_Body() {}
 
 func (*LaneMessage_FetchRequest) isLaneMessage_Body() {}
+
+func (*LaneMessage_UnreportedBatch) isLaneMessage_Body() {}
 
 // LaneFetchRequest names the batches of a recent block for which the sender lacks the reports of the receiver's cluster.
 type LaneFetchRequest struct {
@@ -1091,13 +1108,14 @@ const file_cordon_v1_mempool_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x18\n" +
 	"\abatches\x18\x02 \x03(\fR\abatches\x12%\n" +
 	"\x0eremote_digests\x18\x04 \x03(\fR\rremoteDigests\x126\n" +
-	"\tlocations\x18\x05 \x03(\v2\x18.cordon.v1.BatchLocationR\tlocations\"\x89\x02\n" +
+	"\tlocations\x18\x05 \x03(\v2\x18.cordon.v1.BatchLocationR\tlocations\"\xb6\x02\n" +
 	"\vLaneMessage\x12/\n" +
 	"\x06report\x18\x01 \x01(\v2\x15.cordon.v1.LaneReportH\x00R\x06report\x12'\n" +
 	"\x0estatus_request\x18\x02 \x01(\bH\x00R\rstatusRequest\x12/\n" +
 	"\x06status\x18\x03 \x01(\v2\x15.cordon.v1.LaneStatusH\x00R\x06status\x12#\n" +
 	"\fmissed_batch\x18\x04 \x01(\bH\x00R\vmissedBatch\x12B\n" +
-	"\rfetch_request\x18\x05 \x01(\v2\x1b.cordon.v1.LaneFetchRequestH\x00R\ffetchRequestB\x06\n" +
+	"\rfetch_request\x18\x05 \x01(\v2\x1b.cordon.v1.LaneFetchRequestH\x00R\ffetchRequest\x12+\n" +
+	"\x10unreported_batch\x18\x06 \x01(\bH\x00R\x0funreportedBatchB\x06\n" +
 	"\x04body\"D\n" +
 	"\x10LaneFetchRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
@@ -1178,6 +1196,7 @@ func file_cordon_v1_mempool_proto_init() {
 		(*LaneMessage_Status)(nil),
 		(*LaneMessage_MissedBatch)(nil),
 		(*LaneMessage_FetchRequest)(nil),
+		(*LaneMessage_UnreportedBatch)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

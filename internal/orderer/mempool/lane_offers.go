@@ -31,6 +31,7 @@ func (m *Mempool) deferLaneOffer(received offer, missingDigests []byte) {
 	if len(missingDigests) == 0 || d.digestCounts[received.sender] >= senderQuota.batchCount {
 		return
 	}
+	m.noteUnreportedOffer(received)
 	received.batches, received.digests = nil, slices.Collect(ledger.SplitDigests(missingDigests))
 	d.queue = append(d.queue, deferredOffer{received, m.env.Now()})
 	d.digestCounts[received.sender] += len(received.digests)

@@ -22,8 +22,14 @@ type laneState struct {
 	relayed, relayedEarly *coalescer[*ledger.Batch]
 	// isSigned caches the result of checking each recovery batch of this company in a block that is not committed.
 	isSigned map[ledger.Hash]bool
-	// notifiedAt has the time of the last notice of a missed batch to each origin.
-	notifiedAt map[ledger.NodeID]time.Time
+	// notifiedAt has the time at which each notice was last sent.
+	notifiedAt map[missNotice]time.Time
+}
+
+// missNotice identifies the notices to origin about the relay in this cluster, or in this company's cluster of the origin's shard.
+type missNotice struct {
+	origin          ledger.NodeID
+	isForOtherShard bool
 }
 
 func newLaneState(m *member) laneState {
@@ -42,7 +48,7 @@ func newLaneState(m *member) laneState {
 	return laneState{
 		reports:  lanes.NewReportTable(m.Directory.Parameters, maxReportCount),
 		statuses: lanes.NewStatusTable(m.Directory.Parameters, m.Self.Cluster().Company),
-		relayed:  newRelay(false), relayedEarly: newRelay(true), isSigned: map[ledger.Hash]bool{}, notifiedAt: map[ledger.NodeID]time.Time{},
+		relayed:  newRelay(false), relayedEarly: newRelay(true), isSigned: map[ledger.Hash]bool{}, notifiedAt: map[missNotice]time.Time{},
 	}
 }
 
@@ -103,6 +109,14 @@ func (m *Mempool) IsBusy() bool { return m.router.IsBusy() && m.log.GetDelivered
 // getLaneCluster returns the cluster of company in this orderer's lane.
 func (m *member) getLaneCluster(company ledger.CompanyID) ledger.ClusterID {
 	return ledger.ClusterID{Company: company, Shard: m.Self.Cluster().Shard}
+}
+
+// selectLaneDestination returns the cluster of company in this orderer's lane, or its seat if that cluster cannot report.
+func (m *member) selectLaneDestination(company ledger.CompanyID) ledger.ClusterID {
+	if lane := m.getLaneCluster(company); m.isClusterConnected(lane) {
+		return lane
+	}
+	return m.log.GetCommittee().GetCluster(company)
 }
 
 // isClusterConnected reports whether the links to at most f orderers of cluster are down.

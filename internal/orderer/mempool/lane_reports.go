@@ -17,7 +17,13 @@ import (
 func (m *Mempool) handleLaneMessage(from ledger.NodeID, message *wire.LaneMessage) error {
 	own, sender := m.Self.Cluster(), from.Cluster()
 	if message.GetMissedBatch() {
-		m.router.NoteMissedBatch(from, m.Directory.OrdererFaults, m.env.Now())
+		m.router.NoteMissedBatch(from, sender, m.Directory.OrdererFaults, m.env.Now())
+		return nil
+	}
+	if message.GetUnreportedBatch() {
+		if _, isVoter := m.log.GetCommittee().FindSeat(from); isVoter {
+			m.router.NoteMissedBatch(from, m.selectLaneDestination(sender.Company), m.Directory.OrdererFaults, m.env.Now())
+		}
 		return nil
 	}
 	if !m.isShared() || sender.Company != own.Company || sender == own {
@@ -176,14 +182,36 @@ func (m *Mempool) CanLaneReport(shard int, height uint64) bool {
 // NoteFetchedBatches implements consensus.Lanes.
 func (m *Mempool) NoteFetchedBatches(batches []*ledger.Batch) { m.noteMissedBatches(batches) }
 
-// noteMissedBatches tells the origins of those batches that a relay of this cluster should have supplied.
+// noteMissedBatches tells the origins of those batches that a relay of this company should have supplied.
+// A lane does not fetch a large or an unproposed batch, so only the voters' notices replace the relay of those.
 func (m *member) noteMissedBatches(batches []*ledger.Batch) {
-	own, now := m.Self.Cluster(), m.env.Now()
+	own := m.Self.Cluster()
 	for _, batch := range batches {
-		origin, isExpected := batch.Origin, batch.Section == own.Shard || batch.Section == m.Directory.ShardCount
-		if isExpected && origin.Cluster() != own && timing.GetRemaining(lanes.MissNoticePeriod, m.notifiedAt[origin], now) == 0 {
-			m.notifiedAt[origin] = now
-			m.sendLaneMessage(&wire.LaneMessage{Body: &wire.LaneMessage_MissedBatch{MissedBatch: true}}, origin)
+		if batch.Origin.Cluster() != own {
+			m.sendMissNotice(missNotice{origin: batch.Origin, isForOtherShard: batch.Section != own.Shard && batch.Section != m.Directory.ShardCount})
 		}
 	}
+}
+
+// noteUnreportedOffer takes an offer with digests that this voter does not hold. A relay that omits only f followers and its own
+// reports causes too few other notices, since the lane supplies those followers once the leader has fetched and proposed the batch.
+func (m *member) noteUnreportedOffer(received offer) {
+	own, sender := m.Self.Cluster(), received.sender.Cluster()
+	isFromPartnersLane := sender.Company != own.Company && sender.Shard == received.laneSection && sender.Shard != own.Shard
+	// While the leader is down, an offer is overdue at once, and overtakes the reports.
+	if received.isOverdue && isFromPartnersLane && !m.env.IsLinkDown(m.log.GetLeader()) {
+		m.sendMissNotice(missNotice{origin: received.sender, isForOtherShard: true})
+	}
+}
+
+func (m *member) sendMissNotice(notice missNotice) {
+	if timing.GetRemaining(lanes.MissNoticePeriod, m.notifiedAt[notice], m.env.Now()) > 0 {
+		return
+	}
+	message := &wire.LaneMessage{Body: &wire.LaneMessage_MissedBatch{MissedBatch: true}}
+	if notice.isForOtherShard {
+		message.Body = &wire.LaneMessage_UnreportedBatch{UnreportedBatch: true}
+	}
+	m.notifiedAt[notice] = m.env.Now()
+	m.sendLaneMessage(message, notice.origin)
 }

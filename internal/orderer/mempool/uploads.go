@@ -75,10 +75,10 @@ func (o *outbox) uploadBatch(sent *sentBatch) {
 	first.queueCopies(firstClusters)
 }
 
-// selectDestination returns the cluster of company that gets the copy of sent. The seat replaces a lane's cluster that cannot report.
+// selectDestination returns the cluster of company that gets the copy of sent.
 func (o *outbox) selectDestination(sent *sentBatch, company ledger.CompanyID) ledger.ClusterID {
-	if lane := o.getLaneCluster(company); sent.isInLane && sent.Section < o.Directory.ShardCount && o.isClusterConnected(lane) {
-		return lane
+	if sent.isInLane && sent.Section < o.Directory.ShardCount {
+		return o.selectLaneDestination(company)
 	}
 	return o.log.GetCommittee().GetCluster(company)
 }

@@ -1,0 +1,57 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pinegate.example/cordon/internal/bench/workload"
+	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/sim"
+	"pinegate.example/cordon/internal/wire"
+)
+
+// A lane fetches neither a batch of over 256 KiB, nor one that the leader lacks. A partial relay omits one peer and its own reports.
+func TestRelayIsReplacedIfOnlyVotersFetchItsBatches(t *testing.T) {
+	for _, test := range []struct {
+		documentBytes                int
+		isInLeadersMember, isPartial bool
+	}{{ledger.MaxValueBytes, false, false}, {ledger.MaxValueBytes, true, false}, {laneDocumentBytes, true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			topology := newLaneTopology("a+b")
+			topology.CheckpointBytes = ledger.DefaultCheckpointBytes
+			runSeed(t, 0, topology, func(s *scenario) {
+				collection := s.FindCollection("a+b")
+				originCompany := s.getLeader(collection, 1).Cluster().Company
+				relayCompany := s.findOtherMember(collection, originCompany)
+				if test.isInLeadersMember {
+					originCompany, relayCompany = relayCompany, originCompany
+				}
+				lane := s.getLaneCluster(collection, relayCompany)
+				relay := s.makeFaulty(lane.Orderer(0))
+				s.startNodes()
+				s.AvoidedOrderers = s.Parameters.ListOrderers(ledger.ClusterID{Company: originCompany, Shard: lane.Shard})[1:]
+				relay.OnSend = func(to ledger.NodeID, message *wire.Message) bool {
+					return relay.DropIf(message.GetLane().GetReport() != nil || message.GetBatches() != nil && (!test.isPartial || to == lane.Orderer(1)))
+				}
+				runPuts := func() (transactions []*sim.Transaction) {
+					for range 10 {
+						arrival := s.newArrival(workload.Put, collection, workload.NewDocumentKey(s.findRecord(lane.Shard)))
+						arrival.Document = make([]byte, test.documentBytes)
+						transactions = append(transactions, s.getClient(originCompany).Submit(arrival)[0])
+						s.runFor(100 * time.Millisecond)
+					}
+					return transactions
+				}
+				s.requireLaneLatency(runPuts(), time.Second)
+				s.requireTrue(s.countActs(ledger.RoleOrderer) > 0, "the faulty orderer was no relay")
+				copyCount := s.countMessages(func(_, to ledger.NodeID, message *wire.Message) bool {
+					return to == relay.ID && message.GetBatches().GetFanout() == wire.Fanout_FANOUT_TO_RELAY
+				})
+				s.requireLaneLatency(runPuts(), maxLaneLatency)
+				s.requireTrue(*copyCount == 0, "the origin has sent the faulty relay %d further batches", *copyCount)
+			})
+		})
+	}
+}
