@@ -135,3 +135,22 @@ This model-written review covers these mechanisms as they first landed. Its mode
 | A partner that wrote once in 6 s learned the private collection's latency from the requested interval | The budget alone | Fixed: `TestResumedSharedCollectionRevealsNoPrivateDelay` |
 | A repeated `file put` stored its chunks again if the first attempt committed and was purged just after the lookup | Real processes | Fixed: `TestLoadsAndFiles` |
 | Honest executors stored a block's encapsulations in different orders, depending on which batches were streamed. A lagging peer then found no g+1 equal digests for that block, or reported an honest executor | The report in 1 of 1,200 fresh seeds. In 25 other seeds, 104 of 17,176 stored copies differed, and none after the fix | Fixed by sorting: `TestStoredEncapsulationsDoNotDependOnTheirOrder` |
+
+## Lane fetches, deferred deliveries and ranges of records
+
+This model-written review covers these mechanisms as they first landed. Its model wrote none of them, but wrote the fix below. It found no loss and no wrong answer.
+All runs were simulated, and only the first finding's became a test.
+
+| Argument | Verdict | Checked | Not checked |
+|---|---|---|---|
+| [Lanes](../docs/internals/lanes.md#safety-argument), with the lane's fetch and one shard | **Safety holds.** The replacement of relays had regressed | By reading: a fetched batch passes the same sync, exemption and report as a relayed one; no follower stores one in its own name; a forged one accuses nobody. In 18 seeds no relay got a batch, and a follower was killed, emptied or cut off: every write took under 60 ms, and the lane then caught up without the partner | Batches in phase were only read. No run had a faulty leader |
+| [One copy of a large batch](../docs/internals/firewall.md#rules) | **Holds** | By reading: a repetition omits no large batch, acceptance is unchanged, and an inner request changes only inward messages. In 12 seeds a filter dropped half or all of its deliveries, with a retention, an emptied executor and then a killed one. Only the first write after the retention's update took over 100 ms, up to 1.8 s, while the next took under 30 ms; its cause was not traced | Nodes of v0.4.0, and a change of keys, were only read |
+| [Deferred deliveries](deferred-blocks.md), blocks with their attestations, and relays for two members | **No stall found** | In 8 seeds with a retention, a voter withheld its votes, attestations, deliveries and announcements under a partner's load, in four of them beside a dead follower. Writes and reads took at most 57 ms. By reading: a probe flushes the link, a new connection discards it, and v0.4.0 already counts the relayed votes of two members | A restore and a change of members, beyond the existing scenarios. A sparse collection with a withholding voter |
+| Announcements per read | **No new signal found** | The dependency probe also passes if the rival's orders read the probed collection | An orderer has one `meanHeightGap` for all readers of a dependency in its own company, so a rival's reads can decide whether another's read waits for a round trip within the supplier. That was already so for 300 ms, and now lasts for about 16 reads. The probe may not have put both readers on one leader |
+| [The step list and the ranges of records](../docs/internals/state-transfer.md) | **Holds.** g faulty peers can only cause the survey, or a retry | By reading: a list needs one equal answer from each peer; an honest peer's installed base justifies the skip; the last step must lead to the checkpoint before anything commits; an unrecorded refusal of a later range only makes a survey less unanimous. In 15 seeds at g=2, a peer claimed pruning, or sent empty, altered, short or shifted pages, and the emptied executor caught up | Records of many MiB. Two faulty peers at once |
+
+| Finding | Evidence | Now |
+|---|---|---|
+| Voters no longer notified the origins of other shards, and a lane fetches neither over 256 KiB nor a batch that the leader lacks. A faulty relay outside the seat was then never replaced | After 4 s, the median write still took 180 to 600 ms, against 11 to 15 before the lane's fetch | Fixed: `TestRelayIsReplacedIfOnlyVotersFetchItsBatches`. The same writes take 13 to 15 ms |
+| A relay that omits one follower and its own reports causes one notice where two are needed | In the leader's company each write took 200 to 400 ms, and restoring the voters' notices did not help: only the leader fetched | Fixed there by a notice for an overdue offer without reports. In another company it remains a known issue, which did not delay the other members' writes. A notice for each lane fetch would end it, but would also rotate the relays of a lane that is merely slow |
+| Followers relay what they fetch before they verify it. A faulty leader can so charge forged batches to an honest relay and origin, and an exempt follower keeps them until they expire | By reading only | Open. The voters' fetch replaces a full lane, so it costs time only |

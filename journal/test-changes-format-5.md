@@ -97,6 +97,25 @@ The reproducer of [separate closures](transfers.md) found its trigger in only ha
 do not execute that attempt, so the copies differed only if the relay came before the command. With the relays paused, 0 of 8 runs had the trigger. With a command that may not deliver, 7 of 7 had it and doubled nothing,
 and v0.4.0 doubled the lot in 3 of 3.
 
+## Lane fetches, shared writes and large states
+
+A model that wrote none of these changes compared them with the commits, and ran the old faults where a row says so. None hid a regression.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestBurstOfLargeValuesIsNotLimitedByBlockInterval` | 130 ms from filters to executors, instead of 90 ms on all links to executors. It asserts the period | As strict for its purpose. The old fault passes 6 of 6 seeds now, and passed 4 of them before |
+| `TestBacklogOfReadsDrainsAtOverloadedVoters` | 4 ms per event instead of 3 | Stricter. The old cost fails only the check that there is an overload |
+| `TestDelayedProbesDoNotLengthenReadsOfLaggingExecutor` | Asserts the old limits in four seeds | Stricter |
+| `TestExecution07LostCheckpointReopensFullWindow` | Waits up to 20 s for the full window | As strict: that is its precondition, which it still asserts before the power loss |
+| `TestEachRowGetsOneCopyOfEachLargeBatch`, `TestFloodingOriginFillsOnlyItsOwnQuota` | One copy instead of two; the receiver that this filter serves | As strict. `TestBatchOfSmallSubmissionsComesFromEveryFilter` covers two copies |
+| The scenarios of limited bandwidth with one shard | Unchanged, but they now use lanes | **Less coverage** of the route of format 4. All 24 passed once in that format, but only `TestLaneBatchesCrossEachSlowLinkOnce` keeps running in it |
+| `TestRecordsComeFromAllPeersWithoutRoundTripPerPage` | Three quarters of a round trip per page instead of two thirds, and an eighth from each peer instead of a quarter. Pages no longer count second copies | **Looser** than its first version. It still refuses one sender, and a round trip per page |
+| `TestEachFilterGetsAwaitedBlockAtOnceFromTwoOrderers` | Counts after 20 further blocks | Same count, but it no longer covers the blocks just after the loss of a source |
+| `TestTemporaryFilesStayBesideTheDatabase` | Sets `temp_store = FILE` itself | As strict about the directory. Nothing checks that an erasure sets it, without which VACUUM copies the database in memory |
+| `TestKnownBugCompactionBufferGrowsWithLogHeight` | 1,024 blocks instead of 4,096 | It shows the growth only below the new table size |
+| `TestCacheKeepsNoPartOfReleasedTable`, `TestConditionSeesDeletionWhoseTombstoneIsGone`, `TestFollowerFetchesWhatEnoughVotersRequest`, two tests that also run in format 4 | A fixed bug, and further cases | Stricter |
+| The fixtures of consensus, delivery and filters, and the simulator's `TrackTransmission` | New methods; blocks 1 s apart; a message that waits for a first connection is pending | No assertion changed |
+
 ## Not reviewed
 
 The rewritten tests of the timing channel's model, of transfers between closed collections, and of encrypted updates. The narrower mutation of contract queries was not run.

@@ -20,6 +20,7 @@ func init() {
 		{"Lanes: no report while recovering", mempool + "lane_store.go", "s.log.CanVouch() && ", ""},
 		{"Lanes: no relayed batch of the own cluster", mempool + "lane_store.go", " && batch.Origin.Cluster() != own", ""},
 		{"Lanes: no fetched batch in the own name", mempool + "lane_store.go", " && batch.Origin != s.Self", ""},
+		{"Lanes: notices count per cluster", lanes + "router.go", "notifiers = &state.seatNotifiers", ""},
 		{"Lanes: a fetch needs f+1 requests", lanes + "request_table.go", " || bits.OnesCount32(others) != parameters.OrdererFaults", " || bits.OnesCount32(others) > 1"},
 		disable("Lanes: summaries match the header", mempool+"block_checker.go", "!header.HasSection(section, reported)"),
 		{"Lanes: a proposal needs reports", consensus + "assembly.go", "!isCertified || !view.IsStored(", "isCertified && !view.IsStored("},
