@@ -152,5 +152,5 @@ All runs were simulated, and only the first finding's became a test.
 | Finding | Evidence | Now |
 |---|---|---|
 | Voters no longer notified the origins of other shards, and a lane fetches neither over 256 KiB nor a batch that the leader lacks. A faulty relay outside the seat was then never replaced | After 4 s, the median write still took 180 to 600 ms, against 11 to 15 before the lane's fetch | Fixed: `TestRelayIsReplacedIfOnlyVotersFetchItsBatches`. The same writes take 13 to 15 ms |
-| A relay that omits one follower and its own reports causes one notice where two are needed | In the leader's company each write took 200 to 400 ms, and restoring the voters' notices did not help: only the leader fetched | Fixed there by a notice for an overdue offer without reports. In another company it remains a known issue, which did not delay the other members' writes. A notice for each lane fetch would end it, but would also rotate the relays of a lane that is merely slow |
+| A relay that omits one follower and its own reports causes one notice where two are needed | In the leader's company each write took 200 to 400 ms, and restoring the voters' notices did not help: only the leader fetched | Fixed there by a notice for an overdue offer without reports. In another company, by [a notice that names the reporters](lane-relays.md#faulty-relays) |
 | Followers relay what they fetch before they verify it. A faulty leader can so charge forged batches to an honest relay and origin, and an exempt follower keeps them until they expire | By reading only | Open. The voters' fetch replaces a full lane, so it costs time only |

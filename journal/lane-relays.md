@@ -37,6 +37,13 @@ Each figure is one run.
 A faulty relay that names other origins now costs each block about 25 ms. Its first block took 190 ms, because a fetch discarded the response from a peer's first connection.
 A follower seemed to send a large cross-shard batch twice over a slow link. That was the simulator, which did not count a message that waited for a first connection as pending.
 
+## Faulty relays
+
+| Fault | Before | Change | After |
+|---|---|---|---|
+| A relay omits one follower and its own reports | Never replaced outside the leader's company | A voter that asks its lane to fetch tells the origin who has reported. The origin ignores that if its relay is among them, so a lane with other slow orderers rotates no relay | Replaced |
+| A relay in the leader's company invents batches of 300 KiB in all origins' names | 90 to 180 ms for every write | Reports name the relay, and the leader distrusts it as it would an origin. That alone gained nothing, since no proposal carried a large body. The leader now sends it to one voter of each member, unless a link is busy | 11 to 18 ms, after one block of 120 to 140 |
+
 ## Limits of one collection
 
 Each row is one simulated run of about a second, with executors that take no time. It shows whether the protocol has a limit of its own.

@@ -181,11 +181,25 @@ func TestNoticesOfLaneAndSeatAreCountedSeparately(t *testing.T) {
 
 func TestSlowLaneMakesNoOriginDistrusted(t *testing.T) {
 	var router lanes.Router
-	router.NoteDelayedBlock(origin, startTime)
-	if !router.IsDistrusted(origin, parameters, startTime) || router.IsDistrusted(origin, parameters, startTime.Add(time.Minute)) {
+	router.NoteDelayedBlock(origin, 0, startTime)
+	if !router.IsDistrusted(origin, 0, parameters, startTime) || router.IsDistrusted(origin, 0, parameters, startTime.Add(time.Minute)) {
 		t.Error("one origin that has delayed a block is not distrusted for a limited time")
 	}
-	if router.NoteDelayedBlock(origin.Cluster().Orderer(1), startTime); router.IsDistrusted(origin, parameters, startTime) {
+	if router.NoteDelayedBlock(origin.Cluster().Orderer(1), 0, startTime); router.IsDistrusted(origin, 0, parameters, startTime) {
 		t.Error("an origin is distrusted although f+1 of its cluster have delayed a block")
+	}
+}
+
+func TestOneRelayOfSeveralOriginsIsDistrusted(t *testing.T) {
+	var router lanes.Router
+	relays := ledger.ClusterID{Company: origin.Cluster().Company + 1, Shard: origin.Cluster().Shard}
+	for index := range parameters.OrdererCount() {
+		router.NoteDelayedBlock(origin.Cluster().Orderer(index), relays.Orderer(0), startTime)
+	}
+	if !router.IsDistrusted(origin, relays.Orderer(0), parameters, startTime) || router.IsDistrusted(origin, relays.Orderer(1), parameters, startTime) {
+		t.Error("expected distrust of exactly the relay whose batches have delayed blocks")
+	}
+	if router.NoteDelayedBlock(origin, relays.Orderer(1), startTime); router.IsDistrusted(origin, relays.Orderer(0), parameters, startTime) {
+		t.Error("a relay is distrusted although f+1 of its cluster have delayed a block")
 	}
 }

@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"bytes"
 	"math/bits"
 	"slices"
 
@@ -18,15 +19,18 @@ type Report struct {
 	Height   uint64
 	// IsEarlyCopy means that the origin may still be sending the batch to other members.
 	IsEarlyCopy bool
+	// RelayNumber is 1 + the index of the relay that supplied the batch, or 0.
+	RelayNumber byte
 }
 
 // Tally has the reports with one summary.
 type Tally struct {
 	Summary *ledger.BatchSummary
 	cluster ledger.ClusterID
-	// reporters and earlyReporters have a bit for each orderer index. heights has the same index.
+	// reporters and earlyReporters have a bit for each orderer index. heights and relayNumbers have the same index.
 	reporters, earlyReporters uint32
 	heights                   []uint64
+	relayNumbers              []byte
 }
 
 // listValidReporters returns a bit for the index of each orderer whose report isValid accepts.
@@ -95,10 +99,11 @@ func (t *ReportTable) AddReport(report Report) {
 	}
 	if matching == nil {
 		matching = &Tally{Summary: summary, cluster: report.Reporter.Cluster(), heights: make([]uint64, t.parameters.OrdererCount())}
+		matching.relayNumbers = make([]byte, len(matching.heights))
 		t.talliesByDigest[summary.Digest] = append(t.talliesByDigest[summary.Digest], matching)
 	}
 	matching.reporters |= bit
-	matching.heights[report.Reporter.Index()] = report.Height
+	matching.heights[report.Reporter.Index()], matching.relayNumbers[report.Reporter.Index()] = report.Height, report.RelayNumber
 	if report.IsEarlyCopy {
 		matching.earlyReporters |= bit
 	}
@@ -121,6 +126,26 @@ func (t *ReportTable) FindComplete(digest ledger.Hash, isValid ReportFilter) *Ta
 // IsEarlyCopy reports whether an honest reporter of tally got the batch as an early copy.
 func (t *ReportTable) IsEarlyCopy(tally *Tally) bool {
 	return bits.OnesCount32(tally.earlyReporters) > t.parameters.OrdererFaults
+}
+
+// FindRelay returns the orderer that an honest reporter of tally has named as the batch's relay, or zero.
+func (t *ReportTable) FindRelay(tally *Tally) ledger.NodeID {
+	for index := range tally.relayNumbers {
+		if bytes.Count(tally.relayNumbers, []byte{byte(index + 1)}) > t.parameters.OrdererFaults {
+			return tally.cluster.Orderer(index)
+		}
+	}
+	return 0
+}
+
+// FindOrigin returns the origin that an honest reporter has stated for digest, or zero, and a bit for the index of each such reporter.
+func (t *ReportTable) FindOrigin(digest ledger.Hash) (origin ledger.NodeID, reporters uint32) {
+	for _, tally := range t.talliesByDigest[digest] {
+		if bits.OnesCount32(tally.reporters) > t.parameters.OrdererFaults {
+			return tally.Summary.Origin, tally.reporters
+		}
+	}
+	return 0, 0
 }
 
 // IsStored reports whether 2f+1 orderers of shard's cluster have a valid report of digest or a bit in storers.

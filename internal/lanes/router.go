@@ -39,7 +39,13 @@ type relayState struct {
 	countedSince             time.Time
 }
 
-// delayState is what a leader knows about the blocks that one origin has delayed.
+// delaySource is an origin in originCluster, or a relay of the leader's company that has supplied batches of that cluster.
+type delaySource struct {
+	originCluster ledger.ClusterID
+	orderer       ledger.NodeID
+}
+
+// delayState is what a leader knows about the blocks that one source has delayed.
 type delayState struct {
 	delayedAt time.Time
 	period    time.Duration
@@ -56,7 +62,7 @@ type Router struct {
 	trafficBytes uint64
 	countedSince time.Time
 	relays       map[ledger.ClusterID]relayState
-	delays       map[ledger.NodeID]delayState
+	delays       map[delaySource]delayState
 }
 
 // NoteDelivered takes each delivered block. It uses only the header, so all origins change their route at about the same block.
@@ -105,9 +111,16 @@ func (r *Router) NoteMissedBatch(notifier ledger.NodeID, cluster ledger.ClusterI
 // GetRelayOffset returns how many orderers after the one with the origin's index the preferred relay in cluster is.
 func (r *Router) GetRelayOffset(cluster ledger.ClusterID) int { return r.relays[cluster].offset }
 
-// NoteDelayedBlock takes, at the leader, the origin of a proposed batch that no quorum held in time.
-func (r *Router) NoteDelayedBlock(origin ledger.NodeID, now time.Time) {
-	state := r.delays[origin]
+// NoteDelayedBlock takes, at the leader, the origin of a proposed batch that no quorum held in time, and its relay in this company or zero.
+func (r *Router) NoteDelayedBlock(origin, relay ledger.NodeID, now time.Time) {
+	r.noteDelay(delaySource{origin.Cluster(), origin}, now)
+	if relay != 0 {
+		r.noteDelay(delaySource{origin.Cluster(), relay}, now)
+	}
+}
+
+func (r *Router) noteDelay(source delaySource, now time.Time) {
+	state := r.delays[source]
 	if state.isActive(now) {
 		return
 	}
@@ -115,22 +128,28 @@ func (r *Router) NoteDelayedBlock(origin ledger.NodeID, now time.Time) {
 		state.period = 0
 	}
 	if r.delays == nil {
-		r.delays = map[ledger.NodeID]delayState{}
+		r.delays = map[delaySource]delayState{}
 	}
-	r.delays[origin] = delayState{now, min(max(2*state.period, minDistrustPeriod), maxDistrustPeriod)}
+	r.delays[source] = delayState{now, min(max(2*state.period, minDistrustPeriod), maxDistrustPeriod)}
 }
 
-// IsDistrusted reports whether the leader must send the batches of origin itself, so that an origin which reaches too few members
-// does not delay every block. If over f origins of a cluster have done so, their lane is slow, and the leader would be slower still.
-func (r *Router) IsDistrusted(origin ledger.NodeID, parameters ledger.Parameters, now time.Time) bool {
-	if !r.delays[origin].isActive(now) {
+// IsDistrusted reports whether the leader must itself send a batch that came from origin through relay. An origin that reaches too few
+// members, or a relay that names any origin, would otherwise delay every block.
+func (r *Router) IsDistrusted(origin, relay ledger.NodeID, parameters ledger.Parameters, now time.Time) bool {
+	return r.isSourceDistrusted(delaySource{origin.Cluster(), origin}, parameters, now) ||
+		r.isSourceDistrusted(delaySource{origin.Cluster(), relay}, parameters, now)
+}
+
+// isSourceDistrusted is false if over f orderers of the source's cluster have delayed blocks. Their lane is then slow, and the leader would be slower still.
+func (r *Router) isSourceDistrusted(source delaySource, parameters ledger.Parameters, now time.Time) bool {
+	if !r.delays[source].isActive(now) {
 		return false
 	}
-	originCount := 0
+	sourceCount := 0
 	for index := range parameters.OrdererCount() {
-		if r.delays[origin.Cluster().Orderer(index)].isActive(now) {
-			originCount++
+		if r.delays[delaySource{source.originCluster, source.orderer.Cluster().Orderer(index)}].isActive(now) {
+			sourceCount++
 		}
 	}
-	return originCount <= parameters.OrdererFaults
+	return sourceCount <= parameters.OrdererFaults
 }

@@ -147,7 +147,7 @@ func (m *monitor) observeMessage(from, to ledger.NodeID, message *wire.Message) 
 	case *wire.Message_Lane:
 		if body.Lane.GetReport() != nil {
 			w.Counters["event/lane report"]++
-		} else if body.Lane.GetMissedBatch() || body.Lane.GetUnreportedBatch() {
+		} else if _, isUnreported := body.Lane.GetBody().(*wire.LaneMessage_UnreportedBatch); isUnreported || body.Lane.GetMissedBatch() {
 			w.Counters["event/lane batch fetched by a voter"]++
 		}
 	case *wire.Message_TermStart:

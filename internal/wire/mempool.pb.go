@@ -825,13 +825,13 @@ func (x *LaneMessage) GetFetchRequest() *LaneFetchRequest {
 	return nil
 }
 
-func (x *LaneMessage) GetUnreportedBatch() bool {
+func (x *LaneMessage) GetUnreportedBatch() uint32 {
 	if x != nil {
 		if x, ok := x.Body.(*LaneMessage_UnreportedBatch); ok {
 			return x.UnreportedBatch
 		}
 	}
-	return false
+	return 0
 }
 
 type isLaneMessage_Body interface {
@@ -864,7 +864,8 @@ type LaneMessage_FetchRequest struct {
 
 type LaneMessage_UnreportedBatch struct {
 	// From a voter to an origin of another shard: the sender has lacked the reports for one of its single-shard batches.
-	UnreportedBatch bool `protobuf:"varint,6,opt,name=unreported_batch,json=unreportedBatch,proto3,oneof"`
+	// The value has a bit for the index of each orderer whose report it had.
+	UnreportedBatch uint32 `protobuf:"varint,6,opt,name=unreported_batch,json=unreportedBatch,proto3,oneof"`
 }
 
 func (*LaneMessage_Report) isLaneMessage_Body() {}
@@ -941,7 +942,9 @@ type LaneReport struct {
 	// The same, for the batches that arrived with Batches.early_copy.
 	EarlySummaries [][]byte `protobuf:"bytes,2,rep,name=early_summaries,json=earlySummaries,proto3" json:"early_summaries,omitempty"`
 	// The sender's delivered height. A recovery batch of the sender in a later block voids the report.
-	Height        uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	// One byte for each of summaries and then of early_summaries: 1 + the index of the relay that supplied the batch, or 0.
+	Relays        []byte `protobuf:"bytes,4,opt,name=relays,proto3" json:"relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +998,13 @@ func (x *LaneReport) GetHeight() uint64 {
 		return x.Height
 	}
 	return 0
+}
+
+func (x *LaneReport) GetRelays() []byte {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
 }
 
 // LaneStatus answers LaneMessage.status_request.
@@ -1115,16 +1125,17 @@ const file_cordon_v1_mempool_proto_rawDesc = "" +
 	"\x06status\x18\x03 \x01(\v2\x15.cordon.v1.LaneStatusH\x00R\x06status\x12#\n" +
 	"\fmissed_batch\x18\x04 \x01(\bH\x00R\vmissedBatch\x12B\n" +
 	"\rfetch_request\x18\x05 \x01(\v2\x1b.cordon.v1.LaneFetchRequestH\x00R\ffetchRequest\x12+\n" +
-	"\x10unreported_batch\x18\x06 \x01(\bH\x00R\x0funreportedBatchB\x06\n" +
+	"\x10unreported_batch\x18\x06 \x01(\rH\x00R\x0funreportedBatchB\x06\n" +
 	"\x04body\"D\n" +
 	"\x10LaneFetchRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
-	"\adigests\x18\x02 \x01(\fR\adigests\"k\n" +
+	"\adigests\x18\x02 \x01(\fR\adigests\"\x83\x01\n" +
 	"\n" +
 	"LaneReport\x12\x1c\n" +
 	"\tsummaries\x18\x01 \x03(\fR\tsummaries\x12'\n" +
 	"\x0fearly_summaries\x18\x02 \x03(\fR\x0eearlySummaries\x12\x16\n" +
-	"\x06height\x18\x03 \x01(\x04R\x06height\"T\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x16\n" +
+	"\x06relays\x18\x04 \x01(\fR\x06relays\"T\n" +
 	"\n" +
 	"LaneStatus\x12#\n" +
 	"\rstored_height\x18\x01 \x01(\x04R\fstoredHeight\x12!\n" +

@@ -48,6 +48,8 @@ type testVoter struct {
 	// ciphertextBytes overrides the size of the submission in each batch.
 	ciphertextBytes int
 	readGate        mempool.ReadGate
+	// beforeRead, if set, runs during each ReadBatches.
+	beforeRead func()
 }
 
 func newTestVoter(collectionName string) *testVoter {
@@ -211,7 +213,12 @@ func (v *testVoter) TimeBatch(ledger.NodeID, ledger.Hash, time.Duration) {}
 func (v *testVoter) ReportSlowPeers(ledger.NodeID)                       {}
 func (v *testVoter) IsReportedSlow(ledger.NodeID) bool                   { return false }
 
-func (v *testVoter) ReadBatches(_ []*wire.BlockDigests, _ int, done func([]*ledger.Batch)) { done(nil) }
+func (v *testVoter) ReadBatches(_ []*wire.BlockDigests, _ int, done func([]*ledger.Batch)) {
+	if v.beforeRead != nil {
+		v.beforeRead()
+	}
+	done(nil)
+}
 
 func (v *testVoter) IndexUncommittedBatches() map[ledger.Hash]*ledger.Batch {
 	return map[ledger.Hash]*ledger.Batch{}

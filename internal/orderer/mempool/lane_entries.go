@@ -18,6 +18,16 @@ type laneEntry struct {
 	isInLane bool
 	// isFetching means that this leader has requested the body of a reported batch.
 	isFetching bool
+	// reportedRelay is the orderer that supplied the batch to the reporters, or zero.
+	reportedRelay ledger.NodeID
+}
+
+// getRelay returns the orderer through which the batch has entered this company, or zero.
+func (e *entry) getRelay() ledger.NodeID {
+	if e.account.isRelayed {
+		return e.account.sender
+	}
+	return e.reportedRelay
 }
 
 // isReportedOnly reports whether the voter holds the batch only through its company's lane.
@@ -33,6 +43,7 @@ func (p *pool) findOrAddReported(digest ledger.Hash, scan *readScan) *entry {
 		return nil
 	}
 	e := &entry{BatchSummary: tally.Summary, account: account{sender: tally.Summary.Origin}, isFannedOut: true, laneEntry: laneEntry{isInLane: true}}
+	e.reportedRelay = p.reports.FindRelay(tally)
 	e.mayBeUploading = e.Origin.Cluster().Company != p.Self.Cluster().Company
 	e.isEarlyCopy = e.mayBeUploading && p.reports.IsEarlyCopy(tally)
 	p.insert(e)
@@ -63,13 +74,27 @@ func (p *pool) noteLaneRequest(e *entry) {
 		return bits.OnesCount32(e.requesters[voter.Cluster()]) > p.Directory.OrdererFaults || p.env.IsLinkDown(voter)
 	})
 	if !committee.ContainsQuorum(holders) {
-		p.router.NoteDelayedBlock(e.Origin, p.env.Now())
+		p.router.NoteDelayedBlock(e.Origin, e.getRelay(), p.env.Now())
 	}
 }
 
 // isLaneDistrusted reports whether the leader itself must send the body of e, which travels in a lane.
 func (p *pool) isLaneDistrusted(e *entry) bool {
-	return p.router.IsDistrusted(e.Origin, p.Directory.Parameters, p.env.Now())
+	return p.router.IsDistrusted(e.Origin, e.getRelay(), p.Directory.Parameters, p.env.Now())
+}
+
+// fanOutDistrusted sends the bodies of a lane that are too large for a proposal. The voters would first wait for a relay or for reports.
+// On a link that is already sending, they must fetch those bodies instead, which costs one copy for each member that lacks them.
+func (p *pool) fanOutDistrusted(selected []*entry) {
+	var batches []*ledger.Batch
+	for _, e := range selected {
+		if e.isInLane && e.body != nil && e.ByteCount > maxSharedBodyBytes && p.isLaneDistrusted(e) {
+			batches = append(batches, e.body)
+		}
+	}
+	if len(batches) > 0 && !slices.ContainsFunc(p.selectRelays(func(ledger.NodeID) bool { return false }), p.isLinkBusy) {
+		p.fanOut(batches)
+	}
 }
 
 // awaitsBody reports whether the leader must send the body of e and lacks it. It then fetches that from its company's lane, which has verified it.

@@ -31,6 +31,7 @@ func (m *Mempool) RequestLaneFetch(shard int, height uint64, digests []ledger.Ha
 	request := &wire.LaneFetchRequest{Height: height, Digests: ledger.PartialSection{Digests: digests}.JoinDigests()}
 	lane := m.Directory.ListOrderers(ledger.ClusterID{Company: m.Self.Cluster().Company, Shard: shard})
 	m.sendLaneMessage(&wire.LaneMessage{Body: &wire.LaneMessage_FetchRequest{FetchRequest: request}}, lane...)
+	m.notePartialReports(digests)
 }
 
 func (f *laneFetcher) handleRequest(voter ledger.NodeID, request *wire.LaneFetchRequest) error {

@@ -20,10 +20,8 @@ func (m *Mempool) handleLaneMessage(from ledger.NodeID, message *wire.LaneMessag
 		m.router.NoteMissedBatch(from, sender, m.Directory.OrdererFaults, m.env.Now())
 		return nil
 	}
-	if message.GetUnreportedBatch() {
-		if _, isVoter := m.log.GetCommittee().FindSeat(from); isVoter {
-			m.router.NoteMissedBatch(from, m.selectLaneDestination(sender.Company), m.Directory.OrdererFaults, m.env.Now())
-		}
+	if notice, isNotice := message.GetBody().(*wire.LaneMessage_UnreportedBatch); isNotice {
+		m.noteUnreportedBatch(from, notice.UnreportedBatch)
 		return nil
 	}
 	if !m.isShared() || sender.Company != own.Company || sender == own {
@@ -43,6 +41,17 @@ func (m *Mempool) handleLaneMessage(from ledger.NodeID, message *wire.LaneMessag
 		}
 	}
 	return nil
+}
+
+// noteUnreportedBatch ignores the notice of a voter that had the relay's own report. Other orderers of the lane are then slow.
+func (m *Mempool) noteUnreportedBatch(voter ledger.NodeID, reporters uint32) {
+	if _, isVoter := m.log.GetCommittee().FindSeat(voter); !isVoter {
+		return
+	}
+	cluster := m.selectLaneDestination(voter.Cluster().Company)
+	if relay := m.selectSpreadRelay(cluster, func(ledger.NodeID) bool { return false }); reporters&(1<<relay.Index()) == 0 {
+		m.router.NoteMissedBatch(voter, cluster, m.Directory.OrdererFaults, m.env.Now())
+	}
 }
 
 func (m *Mempool) addReport(reporter ledger.NodeID, report *wire.LaneReport) error {
@@ -66,7 +75,11 @@ func (m *Mempool) addReport(reporter ledger.NodeID, report *wire.LaneReport) err
 			continue
 		}
 		wasReported := m.isReported(summary.Digest, scan.chain)
-		m.reports.AddReport(lanes.Report{Reporter: reporter, Summary: summary, Height: report.Height, IsEarlyCopy: index >= len(report.Summaries)})
+		added := lanes.Report{Reporter: reporter, Summary: summary, Height: report.Height, IsEarlyCopy: index >= len(report.Summaries)}
+		if index < len(report.Relays) {
+			added.RelayNumber = report.Relays[index]
+		}
+		m.reports.AddReport(added)
 		if !wasReported && m.isReported(summary.Digest, scan.chain) {
 			if isAnyComplete = true; summary.BaseHeight <= scan.tip.Height+maxEntryLeadBlocks {
 				m.pool.findOrAddReported(summary.Digest, scan)
@@ -188,7 +201,7 @@ func (m *member) noteMissedBatches(batches []*ledger.Batch) {
 	own := m.Self.Cluster()
 	for _, batch := range batches {
 		if batch.Origin.Cluster() != own {
-			m.sendMissNotice(missNotice{origin: batch.Origin, isForOtherShard: batch.Section != own.Shard && batch.Section != m.Directory.ShardCount})
+			m.sendMissNotice(missNotice{origin: batch.Origin, isForOtherShard: batch.Section != own.Shard && batch.Section != m.Directory.ShardCount}, 0)
 		}
 	}
 }
@@ -200,17 +213,27 @@ func (m *member) noteUnreportedOffer(received offer) {
 	isFromPartnersLane := sender.Company != own.Company && sender.Shard == received.laneSection && sender.Shard != own.Shard
 	// While the leader is down, an offer is overdue at once, and overtakes the reports.
 	if received.isOverdue && isFromPartnersLane && !m.env.IsLinkDown(m.log.GetLeader()) {
-		m.sendMissNotice(missNotice{origin: received.sender, isForOtherShard: true})
+		m.sendMissNotice(missNotice{origin: received.sender, isForOtherShard: true}, 0)
 	}
 }
 
-func (m *member) sendMissNotice(notice missNotice) {
+// notePartialReports takes batches that a lane is asked to fetch. If their relay omits only f followers and its own reports, no quorum of followers notices.
+func (m *member) notePartialReports(digests []ledger.Hash) {
+	for _, digest := range digests {
+		if origin, reporters := m.reports.FindOrigin(digest); origin != 0 && origin.Cluster().Company != m.Self.Cluster().Company {
+			m.sendMissNotice(missNotice{origin: origin, isForOtherShard: true}, reporters)
+		}
+	}
+}
+
+// sendMissNotice takes a bit for each orderer of the lane that has reported the batch.
+func (m *member) sendMissNotice(notice missNotice, reporters uint32) {
 	if timing.GetRemaining(lanes.MissNoticePeriod, m.notifiedAt[notice], m.env.Now()) > 0 {
 		return
 	}
 	message := &wire.LaneMessage{Body: &wire.LaneMessage_MissedBatch{MissedBatch: true}}
 	if notice.isForOtherShard {
-		message.Body = &wire.LaneMessage_UnreportedBatch{UnreportedBatch: true}
+		message.Body = &wire.LaneMessage_UnreportedBatch{UnreportedBatch: reporters}
 	}
 	m.notifiedAt[notice] = m.env.Now()
 	m.sendLaneMessage(message, notice.origin)

@@ -80,19 +80,30 @@ func (s *laneStore) sendReports(batches []*heldBatch, to ...ledger.NodeID) {
 	}
 	for covered := range slices.Chunk(batches, ledger.MaxBatchesPerBlock) {
 		report := &wire.LaneReport{Height: s.log.GetDelivered().Height}
+		var earlyRelays []byte
 		for _, held := range covered {
 			switch {
 			case s.heldByDigest[held.Digest] != held || !held.isReady():
 			case held.isEarlyCopy:
 				report.EarlySummaries = append(report.EarlySummaries, held.EncodeSummary())
+				earlyRelays = append(earlyRelays, s.getRelayNumber(held))
 			default:
 				report.Summaries = append(report.Summaries, held.EncodeSummary())
+				report.Relays = append(report.Relays, s.getRelayNumber(held))
 			}
 		}
-		if len(report.Summaries)+len(report.EarlySummaries) > 0 {
+		if report.Relays = append(report.Relays, earlyRelays...); len(report.Relays) > 0 {
 			s.sendLaneMessage(&wire.LaneMessage{Body: &wire.LaneMessage_Report{Report: report}}, to...)
 		}
 	}
+}
+
+// getRelayNumber returns the entry of held in LaneReport.relays.
+func (s *laneStore) getRelayNumber(held *heldBatch) byte {
+	if sender := held.account.sender; sender != held.Origin && sender.Cluster() == s.Self.Cluster() {
+		return byte(sender.Index() + 1)
+	}
+	return 0
 }
 
 // noteDelivered repeats the reports that the block has voided, or that were withheld.

@@ -91,8 +91,8 @@ func (o *outbox) selectUploadRelay(sent *sentBatch, cluster ledger.ClusterID, is
 	return o.selectRelay(cluster, isBacklogged)
 }
 
-func (o *outbox) isLinkBusy(relay ledger.NodeID) bool {
-	_, isPending := o.env.TrackTransmission(o.Collection.ID, relay)()
+func (m *member) isLinkBusy(relay ledger.NodeID) bool {
+	_, isPending := m.env.TrackTransmission(m.Collection.ID, relay)()
 	return isPending
 }
 

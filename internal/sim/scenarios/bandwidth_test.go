@@ -21,6 +21,20 @@ func newBandwidthTopology(collections ...string) sim.Topology {
 	return topology
 }
 
+// runInBothFormats covers the route of large batches in format 4, which has no lanes, and that in the current format.
+func runInBothFormats(t *testing.T, topology sim.Topology, steps func(*scenario)) {
+	t.Run("current format", func(t *testing.T) {
+		t.Parallel()
+		runSeed(t, 0, topology, steps)
+	})
+	t.Run("format 4", func(t *testing.T) {
+		t.Parallel()
+		released := topology
+		released.Format = ledger.Format4
+		runSeed(t, 0, released, steps)
+	})
+}
+
 // splitOrderers returns the orderers of company, and those of the other companies.
 func (s *scenario) splitOrderers(company ledger.CompanyID) (own, others []*simnet.Host) {
 	for _, n := range s.Nodes {
@@ -63,7 +77,7 @@ func TestLargeTransactionCrossesEachSlowLinkOnce(t *testing.T) {
 	for _, name := range []string{"a+b", "a+b+c", "a+b+c+d"} {
 		for _, company := range []ledger.CompanyID{1, 2} {
 			t.Run(fmt.Sprint(name, " from company ", company), func(t *testing.T) {
-				runSeed(t, 0, newBandwidthTopology(name), func(s *scenario) {
+				runInBothFormats(t, newBandwidthTopology(name), func(s *scenario) {
 					collection := s.FindCollection(name)
 					s.startNodes()
 					s.awaitReceipt(s.submitAdd(company, collection, 0))
@@ -83,7 +97,7 @@ func TestLargeTransactionCrossesEachSlowLinkOnce(t *testing.T) {
 // The puts arrive four times as fast as the uplink carries them.
 func TestLargeValuesOnSaturatedUplinkCauseNoLeaderChange(t *testing.T) {
 	const putCount = 60
-	runSeed(t, 0, newBandwidthTopology("a+b+c"), func(s *scenario) {
+	runInBothFormats(t, newBandwidthTopology("a+b+c"), func(s *scenario) {
 		collection := s.FindCollection("a+b+c")
 		s.startNodes()
 		s.awaitReceipt(s.submitAdd(1, collection, 0))
@@ -114,7 +128,7 @@ func (l *largeValueLoad) sendSmallPuts(putCount, valueBytes int, lifetime time.D
 // One proposal with the whole backlog would need 13 s of the leader's uplink.
 func TestBacklogOfSmallBatchesCommitsOverSlowLinks(t *testing.T) {
 	require.SkipIfShort(t)
-	runSeed(t, 0, newBandwidthTopology("a+b"), func(s *scenario) {
+	runInBothFormats(t, newBandwidthTopology("a+b"), func(s *scenario) {
 		collection := s.FindCollection("a+b")
 		s.startNodes()
 		s.limitUplinks(collection, 10)
@@ -127,7 +141,7 @@ func TestBacklogOfSmallBatchesCommitsOverSlowLinks(t *testing.T) {
 
 func TestBatchesAreRepeatedByDigestDuringOutageAndThenExpire(t *testing.T) {
 	const putCount, valueBytes = 100, 1 << 10
-	runSeed(t, 0, newBandwidthTopology("a+b+c"), func(s *scenario) {
+	runInBothFormats(t, newBandwidthTopology("a+b+c"), func(s *scenario) {
 		collection := s.FindCollection("a+b+c")
 		s.startNodes()
 		// The absent member is neither the origin's nor the leader's.
@@ -156,7 +170,7 @@ func TestBatchesAreRepeatedByDigestDuringOutageAndThenExpire(t *testing.T) {
 func TestReturningMemberFetchesBlocksOverSlowLinkWithFewCopies(t *testing.T) {
 	require.SkipIfShort(t)
 	const putCount = 120
-	runSeed(t, 0, newBandwidthTopology("a+b+c+d"), func(s *scenario) {
+	runInBothFormats(t, newBandwidthTopology("a+b+c+d"), func(s *scenario) {
 		collection := s.FindCollection("a+b+c+d")
 		s.startNodes()
 		returning, others := s.splitOrderers(4)

@@ -44,7 +44,7 @@ func (s *scenario) checkRecoveryFromCongestion(congestionDuration time.Duration)
 
 func TestBacklogOfCongestionCommitsOverSlowLinks(t *testing.T) {
 	require.SkipIfShort(t)
-	runSeed(t, 0, newBandwidthTopology("a+b+c"), func(s *scenario) {
+	runInBothFormats(t, newBandwidthTopology("a+b+c"), func(s *scenario) {
 		s.requireNoError(s.checkRecoveryFromCongestion(20 * time.Second))
 	})
 }

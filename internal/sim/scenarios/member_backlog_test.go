@@ -18,7 +18,7 @@ import (
 // Five puts of 256 KiB a second take about a quarter of the member's downlink.
 func TestMemberCatchesUpUnderLoadAfterPartition(t *testing.T) {
 	require.SkipIfShort(t)
-	runSeed(t, 0, newBandwidthTopology("a+b+c+d"), func(s *scenario) {
+	runInBothFormats(t, newBandwidthTopology("a+b+c+d"), func(s *scenario) {
 		s.startNodes()
 		collection := s.FindCollection("a+b+c+d")
 		s.awaitReceipt(s.submitAdd(1, collection, 0))
@@ -58,7 +58,7 @@ func runShardedBacklogScenario(t *testing.T, shardCount, downlinkMegabits int, s
 	require.SkipIfShort(t)
 	topology := newBandwidthTopology("a+b+c+d")
 	topology.ShardCount = shardCount
-	runSeed(t, 0, topology, func(s *scenario) {
+	runInBothFormats(t, topology, func(s *scenario) {
 		s.startNodes()
 		b := &memberBacklog{largeValueLoad: s.newLargeValueLoad(s.FindCollection("a+b+c+d"))}
 		s.awaitReceipt(s.submitAdd(1, b.collection, 0))
@@ -183,7 +183,7 @@ func TestMemberCatchesUpUnderLoadOnSeveralCollections(t *testing.T) {
 	require.SkipIfShort(t)
 	const backlogCount = 5
 	names := []string{"a+b+c+d", "a+b+d+e", "a+c+d+e", "a+b+c+d+e"}
-	runSeed(t, 0, newBandwidthTopology(names...), func(s *scenario) {
+	runInBothFormats(t, newBandwidthTopology(names...), func(s *scenario) {
 		s.startNodes()
 		b := &memberBacklog{largeValueLoad: s.newLargeValueLoad(nil)}
 		sendRounds := func(roundCount int) {

@@ -42,7 +42,7 @@ func TestBacklogOfPartitionCrossesSlowLinksWithFewCopies(t *testing.T) {
 	require.SkipIfShort(t)
 	for _, absentCompany := range []ledger.CompanyID{1, 2, 3} {
 		t.Run(fmt.Sprint("without company ", absentCompany), func(t *testing.T) {
-			runSeed(t, 0, newBandwidthTopology("a+b+c"), func(s *scenario) {
+			runInBothFormats(t, newBandwidthTopology("a+b+c"), func(s *scenario) {
 				collection := s.FindCollection("a+b+c")
 				s.startNodes()
 				s.awaitReceipt(s.submitAdd(1, collection, 0))

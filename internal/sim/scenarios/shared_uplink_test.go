@@ -30,7 +30,7 @@ func runSharedUplinkScenario(t *testing.T, shardCount int, run func(*sharedUplin
 	names := []string{"a+b", "a+c", "a+d", "a+b+c", "a+b+d", "a+c+d", "a+b+c+d"}
 	topology := newBandwidthTopology(names...)
 	topology.ShardCount = shardCount
-	runSeed(t, 0, topology, func(s *scenario) {
+	runInBothFormats(t, topology, func(s *scenario) {
 		s.startNodes()
 		load := &sharedUplinkLoad{largeValueLoad: s.newLargeValueLoad(nil)}
 		for _, name := range names {
@@ -111,7 +111,7 @@ func TestCollectionsOnOneUplinkRecoverFromPartition(t *testing.T) {
 // runSlowDownlinkScenario puts 20 MiB at twice the downlink of the leader's member. The other three members are a quorum.
 func runSlowDownlinkScenario(t *testing.T, checkResult func(*largeValueLoad)) {
 	require.SkipIfShort(t)
-	runSeed(t, 0, newBandwidthTopology("a+b+c+d"), func(s *scenario) {
+	runInBothFormats(t, newBandwidthTopology("a+b+c+d"), func(s *scenario) {
 		s.startNodes()
 		collection := s.FindCollection("a+b+c+d")
 		getLeaderCompany := func() ledger.CompanyID { return s.getLeader(collection, s.getTip(collection).Term).Cluster().Company }
