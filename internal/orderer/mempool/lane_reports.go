@@ -210,7 +210,7 @@ func (m *member) noteMissedBatches(batches []*ledger.Batch) {
 // reports causes too few other notices, since the lane supplies those followers once the leader has fetched and proposed the batch.
 func (m *member) noteUnreportedOffer(received offer) {
 	own, sender := m.Self.Cluster(), received.sender.Cluster()
-	isFromPartnersLane := sender.Company != own.Company && sender.Shard == received.laneSection && sender.Shard != own.Shard
+	isFromPartnersLane := own.Company != sender.Company && sender.Shard == received.laneSection && sender.Shard != own.Shard
 	// While the leader is down, an offer is overdue at once, and overtakes the reports.
 	if received.isOverdue && isFromPartnersLane && !m.env.IsLinkDown(m.log.GetLeader()) {
 		m.sendMissNotice(missNotice{origin: received.sender, isForOtherShard: true}, 0)
