@@ -132,7 +132,7 @@ This model-written review covers these mechanisms as they first landed. Its mode
 | Finding | Evidence | Now |
 |---|---|---|
 | A review of the delays ran before its tick's messages were written, for a time that depended on the certifications | 4 or 97 µs with 21 collections, and 38 or 1,512 µs with 450 | It has its own timer after the writes |
-| A partner that wrote once in 6 s learned the private collection's latency from the requested interval | The budget alone | Fixed: `TestResumedSharedCollectionRevealsNoPrivateDelay` |
+| A partner that wrote once in 6 s learned the private collection's latency from the requested interval | The budget alone | Fixed: `TestRequestForLateCollectionRevealsNoOtherActivity` |
 | A repeated `file put` stored its chunks again if the first attempt committed and was purged just after the lookup | Real processes | Fixed: `TestLoadsAndFiles` |
 | Honest executors stored a block's encapsulations in different orders, depending on which batches were streamed. A lagging peer then found no g+1 equal digests for that block, or reported an honest executor | The report in 1 of 1,200 fresh seeds. In 25 other seeds, 104 of 17,176 stored copies differed, and none after the fix | Fixed by sorting: `TestStoredEncapsulationsDoNotDependOnTheirOrder` |
 

@@ -23,10 +23,11 @@ const (
 
 var linkConditions = simnet.Conditions{MinDelay: 600 * time.Microsecond, MaxDelay: 1400 * time.Microsecond}
 
-func newCPU(coreCount int) simnet.CPU {
+func newCPU(coreCount int, costFactor float64) simnet.CPU {
+	unit := time.Duration(costFactor * float64(time.Microsecond))
 	return simnet.CPU{
-		CoreCount: coreCount, EventCost: 10 * time.Microsecond, SendCost: 10 * time.Microsecond, KiBCost: 6 * time.Microsecond,
-		WriteCost: 35 * time.Microsecond, ReadCost: 20 * time.Microsecond, KernelCost: 100 * time.Microsecond, WorkFactor: 1,
+		CoreCount: coreCount, EventCost: 10 * unit, SendCost: 10 * unit, KiBCost: 6 * unit,
+		WriteCost: 35 * unit, ReadCost: 20 * unit, KernelCost: 100 * unit, WorkFactor: costFactor,
 	}
 }
 
@@ -35,12 +36,14 @@ type machine struct {
 	*sim.Node
 	// stalledShare is the share of the time that other tenants take.
 	stalledShare float64
+	// stallFactor multiplies the length of each stall.
+	stallFactor float64
 }
 
 // startStalls pauses the machine at random for the rest of the run.
 func (m *machine) startStalls(w *sim.World) {
-	interval := w.Random.ExpFloat64() * float64(meanStall) * (1 - m.stalledShare) / m.stalledShare
-	stall := min(float64(minStall)*math.Exp(w.Random.ExpFloat64()/stallExponent), float64(maxStall))
+	interval := w.Random.ExpFloat64() * m.stallFactor * float64(meanStall) * (1 - m.stalledShare) / m.stalledShare
+	stall := m.stallFactor * min(float64(minStall)*math.Exp(w.Random.ExpFloat64()/stallExponent), float64(maxStall))
 	w.Network.Schedule(time.Duration(interval), m.Host.Pause)
 	w.Network.Schedule(time.Duration(interval+stall), func() {
 		m.Host.Resume()

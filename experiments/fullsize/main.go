@@ -26,6 +26,8 @@ var (
 	observed      = flag.String("observe", "", "a regular expression for the companies with their full load (default: the first)")
 	slowNodes     = flag.String("slow", "^$", "a regular expression for the nodes that lose -slow-share of their time")
 	slowShare     = flag.Float64("slow-share", 0.5, "the share of the time that a slow node is stalled")
+	slowStall     = flag.Float64("slow-stall", 1, "the factor by which a slow node's stalls are longer than the others'")
+	slowCost      = flag.Float64("slow-cost", 1, "the factor by which a slow node's events take more CPU time")
 	stalledShare  = flag.Float64("stalled-share", 0.15, "the mean share of the time that any other node is stalled")
 	siteRoundTrip = flag.Duration("site-round-trip", 0, "the further round trip between three sites, to which the companies belong in turn")
 	detailedNodes = flag.String("detail", "^$", "a regular expression for the nodes that get a line of their own")

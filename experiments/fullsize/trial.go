@@ -108,12 +108,14 @@ func (t *trial) startMachine(n *sim.Node, isSlow bool) {
 	if n.ID.Role() == ledger.RoleFilter && n.ID.Cluster().Company > 1 {
 		coreCount = 1
 	}
-	n.Host.SetCPU(newCPU(coreCount))
+	n.Host.SetCPU(newCPU(coreCount, 1))
 	n.Host.SetClockOffset(time.Duration(t.Random.Int64N(int64(2 * time.Millisecond))))
-	m := &machine{Node: n, stalledShare: min(*stalledShare*t.Random.ExpFloat64(), 0.3)}
+	m := &machine{Node: n, stalledShare: min(*stalledShare*t.Random.ExpFloat64(), 0.3), stallFactor: 1}
 	if isSlow {
 		// The SDK leaves a slow orderer.
 		m.stalledShare, t.AvoidedOrderers = *slowShare, append(t.AvoidedOrderers, n.ID)
+		m.stallFactor = *slowStall
+		n.Host.SetCPU(newCPU(coreCount, *slowCost))
 	}
 	if m.stalledShare > 0 {
 		m.startStalls(t.World)

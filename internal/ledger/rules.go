@@ -74,6 +74,8 @@ type Rules struct {
 	HasLongVectors bool
 	// HasBlockBudget: overloaded clusters request block intervals, which leaders obey and timeouts include.
 	HasBlockBudget bool
+	// HasCollectionIntervals: a cluster whose releases are late may also request a block interval for that collection alone.
+	HasCollectionIntervals bool
 	// DeliversByFinalization: in a private collection, 2f+1 finalize votes can replace the attestations of a block.
 	DeliversByFinalization bool
 	// ChargesWork: a block's declared work counts towards the checkpoint interval, and delays votes during a backlog.

@@ -9,6 +9,7 @@ func buildFormat5Rules() Rules {
 	rules.HasLanes = true
 	rules.RotatesAuthorities = true
 	rules.HasSingleHeaderMessage = true
+	rules.HasCollectionIntervals = true
 
 	// Decryption and authentication.
 

@@ -130,6 +130,11 @@ func (a logAdapter) GetBudgetInterval() time.Duration {
 	return a.log.schedule.GetToleratedInterval()
 }
 
+func (a logAdapter) HasLateReleases(dependency ledger.CollectionID) bool {
+	log := a.log.logByID[dependency]
+	return log != nil && log.schedule.Slowdown.HasLateReleases()
+}
+
 func (a logAdapter) NoteOrderable(transactionCount int) {
 	a.log.schedule.NoteOrderable(transactionCount)
 }

@@ -29,7 +29,8 @@ func (l *collectionLog) chargeBudgets(header *ledger.Header, batches []*ledger.B
 }
 
 func (l *collectionLog) updateSlowdownRule() {
-	l.schedule.Slowdown.HasByteSlowdowns = l.history.committed.GetRules().HasByteSlowdowns
+	rules := l.history.committed.GetRules()
+	l.schedule.Slowdown.HasByteSlowdowns, l.schedule.Slowdown.HasCollectionIntervals = rules.HasByteSlowdowns, rules.HasCollectionIntervals
 }
 
 // noteAnswered takes the height of a verified release.

@@ -1933,7 +1933,9 @@ func (x *ChangeApprovals) GetAuthorityEpoch() uint32 {
 type BudgetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1 to 4. Zero withdraws the request.
-	Step          uint32 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
+	Step uint32 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
+	// The interval between this collection's blocks, as in BlockInterval. It applies from format 5.
+	IntervalStep  uint32 `protobuf:"varint,2,opt,name=interval_step,json=intervalStep,proto3" json:"interval_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1971,6 +1973,13 @@ func (*BudgetRequest) Descriptor() ([]byte, []int) {
 func (x *BudgetRequest) GetStep() uint32 {
 	if x != nil {
 		return x.Step
+	}
+	return 0
+}
+
+func (x *BudgetRequest) GetIntervalStep() uint32 {
+	if x != nil {
+		return x.IntervalStep
 	}
 	return 0
 }
@@ -2732,9 +2741,10 @@ const file_cordon_v1_message_proto_rawDesc = "" +
 	"\fincarnations\x18\x02 \x03(\v2\x16.cordon.v1.IncarnationR\fincarnations\"s\n" +
 	"\x0fChangeApprovals\x127\n" +
 	"\tapprovals\x18\x01 \x03(\v2\x19.cordon.v1.ChangeApprovalR\tapprovals\x12'\n" +
-	"\x0fauthority_epoch\x18\x02 \x01(\rR\x0eauthorityEpoch\"#\n" +
+	"\x0fauthority_epoch\x18\x02 \x01(\rR\x0eauthorityEpoch\"H\n" +
 	"\rBudgetRequest\x12\x12\n" +
-	"\x04step\x18\x01 \x01(\rR\x04step\"{\n" +
+	"\x04step\x18\x01 \x01(\rR\x04step\x12#\n" +
+	"\rinterval_step\x18\x02 \x01(\rR\fintervalStep\"{\n" +
 	"\x0fRetentionStatus\x12'\n" +
 	"\x0freleased_height\x18\x01 \x01(\x04R\x0ereleasedHeight\x12%\n" +
 	"\x0ecompany_height\x18\x02 \x01(\x04R\rcompanyHeight\x12\x18\n" +

@@ -1954,6 +1954,11 @@ func (m *BudgetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IntervalStep != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntervalStep))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Step != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Step))
 		i--
@@ -3415,6 +3420,9 @@ func (m *BudgetRequest) SizeVT() (n int) {
 	_ = l
 	if m.Step != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Step))
+	}
+	if m.IntervalStep != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IntervalStep))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7475,6 +7483,25 @@ func (m *BudgetRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Step |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntervalStep", wireType)
+			}
+			m.IntervalStep = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntervalStep |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12670,6 +12697,25 @@ func (m *BudgetRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Step |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntervalStep", wireType)
+			}
+			m.IntervalStep = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntervalStep |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

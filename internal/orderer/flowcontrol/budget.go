@@ -19,7 +19,7 @@ const (
 	probePeriod, latenessSampleCount = 23 * time.Millisecond, 11
 	// A transaction takes about eventsPerTransaction successive events, each of which may wait maxUnloadedLateness on idle cores.
 	eventsPerTransaction, maxUnloadedLateness = 16, time.Millisecond
-	// At about affordableBlocksPerSecond, most of a remaining delay is stalls and the filters' deadlines, which fewer blocks do not
+	// At about affordableBlocksPerSecond, most of a remaining delay is stalls, which fewer blocks do not
 	// shorten. The interval then grows by only 1/longDelayDivisor of the delay.
 	affordableBlocksPerSecond, longDelayDivisor = 256, 4
 	// An overload that persists at minBlocksPerSecond has another cause than the number of blocks.
@@ -49,9 +49,6 @@ type Budget struct {
 	probeDueAt   time.Time
 	peakLateness decayingValue
 	latenesses   *timing.MedianWindow
-	// firewallDelay is that of the release at releasedAt. sharedActiveAt is the last activity in a shared collection.
-	firewallDelay              time.Duration
-	releasedAt, sharedActiveAt time.Time
 	// measurements holds the step of each controller in this cluster, and sentMeasurement the last that this one sent.
 	measurements    requestTable
 	sentMeasurement sentRequest
@@ -75,13 +72,6 @@ func (b *Budget) startProbe() {
 	if !b.probe.IsRunning() {
 		b.probeDueAt = b.env.Now().Add(probePeriod)
 		b.probe.Reset(probePeriod)
-	}
-}
-
-// noteRelease omits a late release of the private collection while other members would see the request that its load causes.
-func (b *Budget) noteRelease(released owedBlock, isShared bool, now time.Time) {
-	if delay := released.getDelay(now); isShared || delay == 0 || timing.GetRemaining(activityTimeout+MaxInterval, b.sharedActiveAt, now) == 0 {
-		b.firewallDelay, b.releasedAt = delay, now
 	}
 }
 
@@ -126,11 +116,7 @@ func (b *Budget) updateInterval() {
 	b.latenesses.AddSample(lateness)
 	// The more collections share the load, the longer the interval from which one of their blocks holds several transactions.
 	delay := time.Duration(max(eventsPerTransaction, activeCount/2)) * (max(lateness, b.latenesses.GetMedian()/2) - maxUnloadedLateness)
-	// One late release must not last for a whole increasePeriod.
-	if timing.GetRemaining(increasePeriod*2/3, b.releasedAt, now) > 0 {
-		delay = max(delay, b.firewallDelay)
-	}
-	delay = min(delay, max(time.Duration(activeCount)*time.Second/affordableBlocksPerSecond, maxPeriod)+delay/longDelayDivisor)
+	delay = limitDelay(delay, max(time.Duration(activeCount)*time.Second/affordableBlocksPerSecond, maxPeriod))
 	if activeCount == 0 {
 		limit = 0
 	}
@@ -152,6 +138,11 @@ func (b *Budget) updateInterval() {
 	if activeCount > 0 && (requested > 0 || b.controller.excessDuration > 0) {
 		b.startProbe()
 	}
+}
+
+// limitDelay returns the interval for delay, if the nodes can afford a block per affordableInterval.
+func limitDelay(delay, affordableInterval time.Duration) time.Duration {
+	return min(delay, affordableInterval+delay/longDelayDivisor)
 }
 
 // getRequestedStep follows the slowest orderer that every quorum needs: the (f+1)th, if a disconnected one counts as slowest.

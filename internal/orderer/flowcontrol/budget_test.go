@@ -1,6 +1,7 @@
 package flowcontrol
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -19,7 +20,9 @@ type clockEnv struct {
 	now time.Time
 	// requestedSteps holds the requests that each orderer has been sent.
 	requestedSteps map[ledger.NodeID][]uint32
-	disconnected   []ledger.NodeID
+	// transcripts holds every message that each orderer has been sent, with its time.
+	transcripts  map[ledger.NodeID][]string
+	disconnected []ledger.NodeID
 }
 
 type stoppedTimer struct{ node.Timer }
@@ -35,6 +38,7 @@ func (e *clockEnv) IsLinkDown(peer ledger.NodeID) bool { return slices.Contains(
 
 func (e *clockEnv) Send(message *wire.Message, recipients ...ledger.NodeID) {
 	for _, id := range recipients {
+		e.transcripts[id] = append(e.transcripts[id], fmt.Sprint(e.now, message))
 		if interval := message.GetBlockInterval(); interval != nil && !interval.IsMeasurement {
 			e.requestedSteps[id] = append(e.requestedSteps[id], interval.Step)
 		}
@@ -42,7 +46,7 @@ func (e *clockEnv) Send(message *wire.Message, recipients ...ledger.NodeID) {
 }
 
 func newTestBudget() (*Budget, *clockEnv) {
-	env := &clockEnv{now: time.Unix(1e9, 0), requestedSteps: map[ledger.NodeID][]uint32{}}
+	env := &clockEnv{now: time.Unix(1e9, 0), requestedSteps: map[ledger.NodeID][]uint32{}, transcripts: map[ledger.NodeID][]string{}}
 	return NewBudget(env, ledger.Parameters{ShardCount: 1, OrdererFaults: 1}, ownCluster.Orderer(0)), env
 }
 
@@ -127,6 +131,9 @@ func TestInvalidMessagesAreRefused(t *testing.T) {
 	if b.NewSchedule(1, true).Slowdown.HandleRequest(sender, &wire.BudgetRequest{Step: uint32(maxSlowdownStep) + 1}) == nil {
 		t.Error("a request above maxSlowdownStep was accepted")
 	}
+	if b.NewSchedule(1, true).Slowdown.HandleRequest(sender, &wire.BudgetRequest{IntervalStep: uint32(maxIntervalStep) + 1}) == nil {
+		t.Error("a collection's interval above maxIntervalStep was accepted")
+	}
 	if b.HandleInterval(sender, &wire.BlockInterval{Step: uint32(maxIntervalStep) + 1}) == nil {
 		t.Error("a request above maxIntervalStep was accepted")
 	}
@@ -204,52 +211,4 @@ func TestIntervalFollowsLatenessAndActiveCollections(t *testing.T) {
 	requireRequest(t, b, MaxInterval)
 	runProbe(b, b.schedules[:16], MaxInterval+2*activityTimeout, 300*time.Millisecond)
 	requireRequest(t, b, 16*time.Second/minBlocksPerSecond)
-}
-
-// Other members see the request, so it follows only a latency that every shared collection has.
-func TestOnlyAFirewallThatDelaysAllSharedCollectionsCausesARequest(t *testing.T) {
-	const slow, fast = maxUnloadedLatency + 300*time.Millisecond, maxUnloadedLatency
-	for name, test := range map[string]struct {
-		latencies   []time.Duration
-		isShared    bool
-		sharedCount int
-		expected    time.Duration
-	}{
-		"all are slow":                   {[]time.Duration{slow}, true, 30, 6 * minInterval},
-		"all are very slow":              {[]time.Duration{TargetLatency}, true, 30, 250 * time.Millisecond},
-		"a fifth of the blocks is not":   {[]time.Duration{slow, slow, slow, slow, fast}, true, 30, 0},
-		"the private one is slow":        {[]time.Duration{slow}, false, 30, 0},
-		"only the private one is active": {[]time.Duration{slow}, false, 0, 4 * minInterval},
-	} {
-		t.Run(name, func(t *testing.T) {
-			b, env := newTestBudget()
-			addSchedules(b, test.sharedCount, partnerCluster.Company)
-			b.NewSchedule(100, false)
-			env.disconnected = []ledger.NodeID{ownCluster.Orderer(1)}
-			runProbe(b, b.schedules, probePeriod, 0)
-			for index := range 100 {
-				b.noteRelease(owedBlock{deliveredAt: env.now.Add(-test.latencies[index%len(test.latencies)])}, test.isShared, env.now)
-				runProbe(b, b.schedules, probePeriod, 0)
-			}
-			requireRequest(t, b, test.expected)
-			runProbe(b, b.schedules, 6*time.Second, 0)
-			requireRequest(t, b, 0)
-		})
-	}
-}
-
-// A partner's expensive calls delay only the shared collection. Fewer private blocks would not help it.
-func TestPunctualPrivateCollectionIsNotPacedForALateSharedOne(t *testing.T) {
-	b, env := newTestBudget()
-	addSchedules(b, 1, partnerCluster.Company)
-	for index := range 100 {
-		b.noteRelease(owedBlock{deliveredAt: env.now.Add(-time.Second)}, true, env.now)
-		if index%5 == 0 {
-			b.noteRelease(owedBlock{deliveredAt: env.now.Add(-maxUnloadedLatency)}, false, env.now)
-		}
-		runProbe(b, b.schedules, probePeriod, 0)
-	}
-	if b.controller.step > 0 {
-		t.Errorf("the measurement is %v, expected 0", b.controller.step.getInterval())
-	}
 }

@@ -12,6 +12,11 @@ type decayingValue struct {
 	updatedAt time.Time
 }
 
+// newDecayingSum returns a value that converges on what addValue takes in each period.
+func newDecayingSum(period time.Duration) decayingValue {
+	return decayingValue{halfLife: time.Duration(math.Ln2 * float64(period))}
+}
+
 func (d *decayingValue) getValue(now time.Time) float64 {
 	if d.value == 0 {
 		return 0

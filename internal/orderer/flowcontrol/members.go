@@ -26,22 +26,12 @@ func (s *Schedule) SetMembers(members []ledger.CompanyID) {
 func (s *Schedule) NoteActivity() {
 	b := s.budget
 	b.startProbe()
-	if s.activeAt = b.env.Now(); s.isShared {
-		b.noteSharedActivity(s.activeAt)
-	}
+	s.activeAt = b.env.Now()
 	requested := b.getRequestedStep(s.activeAt)
 	for _, member := range s.members {
 		member.collection, member.activeAt = s.Slowdown.collection, s.activeAt
 		b.updateRequest(member, requested, s.activeAt)
 	}
-}
-
-// noteSharedActivity discards the measurements that may include the private collection's releases, before another member sees them.
-func (b *Budget) noteSharedActivity(now time.Time) {
-	if timing.GetRemaining(activityTimeout+MaxInterval, b.sharedActiveAt, now) == 0 {
-		b.controller, b.measurements.byCluster, b.firewallDelay = controller{}, nil, 0
-	}
-	b.sharedActiveAt = now
 }
 
 // getObeyedInterval returns the interval that applies to this leader's proposals. That is zero for an
@@ -60,8 +50,8 @@ func (s *Schedule) GetToleratedInterval() time.Duration {
 }
 
 func (s *Schedule) findInterval(getStep func(*requestTable, time.Time) step) time.Duration {
-	var highest step
 	now := s.budget.env.Now()
+	highest := getStep(&s.Slowdown.intervalRequests, now)
 	for _, member := range s.members {
 		highest = max(highest, getStep(&member.received, now))
 	}

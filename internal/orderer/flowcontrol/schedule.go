@@ -14,8 +14,6 @@ const (
 	sharedIntervalFactor = 2.5
 	// A shared collection is paced as if assumedCollectionCount collections had as many blocks and batches.
 	assumedCollectionCount = 8
-	// A firewall latency beyond maxUnloadedLatency is a delay. The filters' deadlines count, since they follow the slowest executors.
-	maxUnloadedLatency = 80 * time.Millisecond
 	// With amortizingCount transactions per shard, which declare about amortizingWork, a block's fixed cost is a small part of its total.
 	amortizingCount, amortizingWork = 256, 8 * time.Millisecond
 	// A private or busy collection has up to periodsPerInterval blocks in a requested interval.
@@ -56,7 +54,7 @@ type Schedule struct {
 
 // NewSchedule returns a schedule that allows a proposal at once.
 func (b *Budget) NewSchedule(collection ledger.CollectionID, isShared bool) *Schedule {
-	s := &Schedule{budget: b, isShared: isShared, Slowdown: newSlowdown(b, collection, isShared)}
+	s := &Schedule{budget: b, isShared: isShared, Slowdown: newSlowdown(b, collection)}
 	b.schedules = append(b.schedules, s)
 	return s
 }
@@ -65,13 +63,9 @@ func (b *Budget) NewSchedule(collection ledger.CollectionID, isShared bool) *Sch
 func (s *Schedule) NoteDelivered(header *ledger.Header, batchCount, transactionCount int) {
 	s.deliveredAt = s.budget.env.Now()
 	s.clock.noteDelivered(header, s.deliveredAt)
+	s.Slowdown.interval.transactionCount.addValue(float64(header.CountTransactions()), s.deliveredAt)
 	s.budget.utilization.addBlock(1, batchCount, transactionCount, s.deliveredAt)
 	s.utilization.addBlock(assumedCollectionCount, batchCount, transactionCount, s.deliveredAt)
-}
-
-// getDelay returns the part of the block's age that fewer blocks could save.
-func (o owedBlock) getDelay(now time.Time) time.Duration {
-	return time.Duration(float64(max(now.Sub(o.deliveredAt)-maxUnloadedLatency, 0)) * float64(amortizingWork) / (float64(amortizingWork) + o.work))
 }
 
 // getBusyInterval returns the interval of a private or busy collection under a requested interval or a delay.

@@ -53,27 +53,30 @@ func (s step) computeVoteDelay(work, byteWork time.Duration) time.Duration {
 type Slowdown struct {
 	budget     *Budget
 	collection ledger.CollectionID
-	isShared   bool
 	// window counts the declared nanoseconds of all work that this cluster executes, whichever origin has admitted it.
 	window window
 	lag    lagMonitor
 	// progressAt is the time of the last release, or from which one has been owed.
 	progressAt time.Time
-	requests   requestTable
-	toVoters   sentRequest
-	// voters are the recipients of toVoters.
+	// One message holds the slowdown and the collection's block interval.
+	requests, intervalRequests requestTable
+	toVoters, intervalToVoters sentRequest
+	interval                   releaseInterval
+	// voters are the recipients of the last message.
 	voters []ledger.NodeID
 	// peakWork is the highest work of the recent proposals, and peakByteWork that of their bytes.
 	peakWork, peakByteWork decayingValue
-	// HasByteSlowdowns is the rule of the last committed block. Orderers of v0.3.0 refuse a step above maxSlowdownStep.
-	HasByteSlowdowns bool
+	// These are the rules of the last committed block. Orderers of v0.3.0 refuse a step above maxSlowdownStep,
+	// and those of v0.4.0 would replace a leader that obeys the collection's interval.
+	HasByteSlowdowns, HasCollectionIntervals bool
 }
 
-func newSlowdown(b *Budget, collection ledger.CollectionID, isShared bool) Slowdown {
+func newSlowdown(b *Budget, collection ledger.CollectionID) Slowdown {
 	peak := decayingValue{halfLife: 2 * MaxInterval}
 	return Slowdown{
-		budget: b, collection: collection, isShared: isShared, window: newWindow(float64(minLateBacklogWork) / windowsPerBacklog),
-		requests: requestTable{parameters: b.parameters}, peakWork: peak, peakByteWork: peak,
+		budget: b, collection: collection, window: newWindow(float64(minLateBacklogWork) / windowsPerBacklog),
+		requests: requestTable{parameters: b.parameters}, intervalRequests: requestTable{parameters: b.parameters},
+		peakWork: peak, peakByteWork: peak, interval: newReleaseInterval(),
 	}
 }
 
@@ -92,7 +95,7 @@ func (w *Slowdown) AddBlock(height uint64, work time.Duration, hasRelease bool, 
 func (w *Slowdown) NoteAnswered(height uint64, voters []ledger.NodeID) (hasChanged bool) {
 	if now := w.budget.env.Now(); height > w.window.answeredHeight {
 		if last, found := w.window.noteAnswered(height, now); found {
-			w.budget.noteRelease(last, w.isShared, now)
+			w.interval.addSample(last.getDelay(now), now)
 		}
 		w.progressAt = now
 		var lag time.Duration
@@ -111,6 +114,9 @@ func (w *Slowdown) FindOldestUnanswered() (deliveredAt time.Time, found bool) {
 	}
 	return w.window.owed[0].deliveredAt, true
 }
+
+// HasLateReleases reports whether this orderer requests a block interval for this collection's releases.
+func (w *Slowdown) HasLateReleases() bool { return w.intervalToVoters.step > 0 }
 
 // selectWindowStep returns zero for a backlog that honest origins can cause. Otherwise it returns the lowest step that
 // limits ordering to the executors' recent rate, divided by drainFactor.
@@ -140,11 +146,16 @@ func (w *Slowdown) updateRequest(voters []ledger.NodeID) (isSent bool) {
 		// Other members see the step, so it uses no figure of another collection. Those that share the executors make the lag grow.
 		own = min(max(w.lag.selectStep(), w.selectWindowStep(now)), w.getMaxStep())
 	}
-	if !w.toVoters.isOutdated(own, now) {
+	var interval step
+	if w.HasCollectionIntervals {
+		interval = w.interval.getStep(now)
+	}
+	if !w.toVoters.isOutdated(own, now) && !w.intervalToVoters.isOutdated(interval, now) {
 		return false
 	}
 	w.requests.addRequest(b.self, own, now)
-	w.toVoters, w.voters = sentRequest{own, now}, voters
+	w.intervalRequests.addRequest(b.self, interval, now)
+	w.toVoters, w.intervalToVoters, w.voters = sentRequest{own, now}, sentRequest{interval, now}, voters
 	w.sendRequest(voters...)
 	return true
 }
@@ -157,7 +168,7 @@ func (w *Slowdown) getMaxStep() step {
 }
 
 func (w *Slowdown) sendRequest(recipients ...ledger.NodeID) {
-	body := &wire.Message_BudgetRequest{BudgetRequest: &wire.BudgetRequest{Step: uint32(w.toVoters.step)}}
+	body := &wire.Message_BudgetRequest{BudgetRequest: &wire.BudgetRequest{Step: uint32(w.toVoters.step), IntervalStep: uint32(w.intervalToVoters.step)}}
 	w.budget.sendMessage(&wire.Message{Collection: uint64(w.collection), Body: body}, recipients)
 }
 
@@ -166,10 +177,14 @@ func (w *Slowdown) HandleRequest(from ledger.NodeID, request *wire.BudgetRequest
 	if step(request.GetStep()) > maxByteSlowdownStep {
 		return fmt.Errorf("budget request has step %d, which exceeds %d", request.GetStep(), maxByteSlowdownStep)
 	}
+	if step(request.GetIntervalStep()) > maxIntervalStep {
+		return fmt.Errorf("budget request has interval step %d, which exceeds %d", request.GetIntervalStep(), maxIntervalStep)
+	}
 	if step(request.GetStep()) > w.getMaxStep() {
 		return ErrStepOfLaterFormat
 	}
 	w.requests.addRequest(from, step(request.GetStep()), w.budget.env.Now())
+	w.intervalRequests.addRequest(from, step(request.GetIntervalStep()), w.budget.env.Now())
 	return nil
 }
 

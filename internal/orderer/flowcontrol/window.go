@@ -51,10 +51,7 @@ type latePeriods struct {
 }
 
 func newWindow(minSize float64) window {
-	newSum := func(period time.Duration) decayingValue {
-		return decayingValue{halfLife: time.Duration(math.Ln2 * float64(period))}
-	}
-	return window{size: minSize, minSize: minSize, recentWork: newSum(TargetLatency), usualWork: newSum(usualPeriod)}
+	return window{size: minSize, minSize: minSize, recentWork: newDecayingSum(TargetLatency), usualWork: newDecayingSum(usualPeriod)}
 }
 
 func (w *window) isUsed() bool { return len(w.owed) > 0 && w.getWork() >= w.size/2 }

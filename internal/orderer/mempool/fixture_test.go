@@ -90,6 +90,7 @@ func (v *testVoter) GetDelivered() *ledger.Header                  { return v.ti
 func (v *testVoter) HoldsMinimum(ledger.CollectionID, uint64) bool { return true }
 func (v *testVoter) CanVouch() bool                                { return true }
 func (v *testVoter) GetBlockInterval() time.Duration               { return 0 }
+func (v *testVoter) HasLateReleases(ledger.CollectionID) bool      { return false }
 func (v *testVoter) GetBudgetInterval() time.Duration              { return 0 }
 func (v *testVoter) NoteOrderable(int)                             {}
 func (v *testVoter) GetBatchInterval() time.Duration               { return 0 }

@@ -85,9 +85,11 @@ func (p *pool) needsAnnouncements(e *entry, scan *readScan) bool {
 	return (e.isUrgent || scan.hasElapsed(p.getPostponementTimeout(scan.getLeaderTimeout()), e.arrivedAt)) && !p.isOverloadDelay(e.arrivedAt)
 }
 
-// isOverloadDelay reports whether an overload explains that a read is still unordered since start.
-func (m *member) isOverloadDelay(start time.Time) bool {
-	return timing.GetRemaining(overloadedReadDelay, start, m.env.Now()) > 0 && m.log.GetBudgetInterval() > 0
+// isOverloadDelay reports whether an overload explains that a read is still unordered since start. That includes
+// this cluster's late releases in one of dependencies.
+func (m *member) isOverloadDelay(start time.Time, dependencies ...ledger.CollectionID) bool {
+	return timing.GetRemaining(overloadedReadDelay, start, m.env.Now()) > 0 &&
+		(m.log.GetBudgetInterval() > 0 || slices.ContainsFunc(dependencies, m.log.HasLateReleases))
 }
 
 // checkReads reports whether the reads of e are executable in a child of scan.tip.
@@ -166,7 +168,7 @@ func (m *Mempool) RetryReads() {
 func (o *outbox) noteOverdueReads(sent *sentBatch) {
 	tip, summary := o.log.GetCommitted(), &sent.BatchSummary
 	for _, minimum := range summary.Minimums {
-		if hasReads(summary, tip) && !o.isOverloadDelay(sent.sentAt) && slices.Contains(tip.Dependencies, minimum.Collection) {
+		if hasReads(summary, tip) && slices.Contains(tip.Dependencies, minimum.Collection) && !o.isOverloadDelay(sent.sentAt, minimum.Collection) {
 			gate := o.log.GetReadGate()
 			gate.NoteOverdueRead(gate.NewRead(minimum.Collection, summary), getLagTimeout(tip))
 		}

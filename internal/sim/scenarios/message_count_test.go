@@ -87,7 +87,9 @@ func TestOnlyLeaderEvaluatesYoungReadUnderOverload(t *testing.T) {
 	all, pair := s.FindCollection("a+b+c"), s.FindCollection("a+b")
 	s.startOnVirtualMachines()
 	s.delayLinks(400*time.Millisecond, func(_, to ledger.NodeID) bool { return to == firstCluster.Executor(0) })
-	intervalCount := s.countMessages(func(_, _ ledger.NodeID, message *wire.Message) bool { return message.GetBlockInterval() != nil })
+	intervalCount := s.countMessages(func(_, _ ledger.NodeID, message *wire.Message) bool {
+		return message.GetBudgetRequest().GetIntervalStep() > 0
+	})
 	s.runDenseLoad(pair, 2*time.Second)
 	s.requireTrue(*intervalCount > 0, "the load caused no overload")
 	leader := s.getLeader(pair, s.getTip(pair).Term)

@@ -46,13 +46,13 @@ A coarser value thus removes no information from a maker that also measures its 
 The step of a requested slowdown included the logarithm of the number of the hub's backlogged collections, which no partner can otherwise measure. It now follows only from that collection's own backlog.
 In a model of eight such collections on one core, the highest lag rose from 6.4 to 8.3 s. `TestSlowdownDependsOnlyOnItsOwnBacklog` fails without the change, and `TestBackloggedCollectionsShareTheExecutors` has the model.
 
-## A partner can cause the delay
+## Fixed: a partner could cause the delay
 
-A request also follows late releases, but only while no collection has a punctual one. That keeps one slow collection from pacing the others.
-A partner whose expensive calls delay its own collection therefore gets a request exactly while the hub's other collections, including the private one, have fewer than about five punctual blocks per second.
-This needs no overload. `TestKnownBugRequestForLateCollectionRevealsOtherActivity` shows it in the budget alone; no deployment has been tried.
+The request also followed late releases, but only while no collection had a punctual one, so that one slow collection did not pace the others.
+A partner whose expensive calls delayed its own collection therefore got a request exactly while the hub's other collections had fewer than about five punctual blocks per second. That needed no overload.
 
-A request that followed only the lateness of that partner's own collections would not depend on the others. The private collection would then need its own measurement.
+Late releases now cause a request for [that collection alone](../../../docs/internals/flow-control.md#late-releases). `TestRequestForLateCollectionRevealsNoOtherActivity` compares all messages to the partner and their times.
+One request for each partner, from the collections that include it, would not have sufficed: the pace of a collection of three members shows each of them the request to the other.
 
 ## Why the overload itself shows
 
