@@ -72,8 +72,8 @@ func (w *World) AwaitConvergence() error {
 func (w *World) awaitQuiescence() error {
 	// The monitor learns of a block when an orderer stores it, which can be after its receipts.
 	const commitTimeout = time.Second
-	// Under a short retention, the idle logs' probes can follow each other without a pause.
-	if w.runEvents(commitTimeout, w.Network.IsQuiescent) || w.hasShortRetention {
+	// If a retention's probe cannot fill a checkpoint interval, a timed checkpoint is pending until about the next probe.
+	if w.runEvents(commitTimeout, w.Network.IsQuiescent) || w.hasShortRetention && w.Parameters.CheckpointBytes > ledger.MinPinnedBytes {
 		return w.violation
 	}
 	timeout, slowestClock := ConvergenceTimeout-commitTimeout, simnet.StartTime.Add(w.Network.GetElapsed()-maxClockSkew)
@@ -87,17 +87,17 @@ func (w *World) awaitQuiescence() error {
 }
 
 func (w *World) awaitEqualHeights() error {
-	deadline := w.Network.GetElapsed() + ConvergenceTimeout
-	if w.hasShortRetention {
-		// A rebuilt executor waits until a dependent that cannot read the collection has a timestamp after its base, by any clock.
-		deadline += 2 * ledger.MaxClockError
-	}
+	startedAt := w.Network.GetElapsed()
 	for {
-		err := w.checkHeights()
+		err, timeout := w.checkHeights(), ConvergenceTimeout
 		if err == nil {
 			return nil
 		}
-		if w.Network.IsQuiescent() && !w.hasShortRetention || w.Network.GetElapsed() >= deadline {
+		// A rebuilt executor waits until a dependent that cannot read the collection has a timestamp after its base, by any clock.
+		if w.hasShortRetention && errors.Is(err, errExecutorNotReady) {
+			timeout += 2 * ledger.MaxClockError
+		}
+		if w.Network.IsQuiescent() && !w.hasShortRetention || w.Network.GetElapsed() >= startedAt+timeout {
 			return fmt.Errorf("at %v: no convergence: %w\n%s", w.Network.GetElapsed(), err, w.DescribeState())
 		}
 		if err := w.RunFor(convergencePollPeriod); err != nil {
@@ -106,14 +106,20 @@ func (w *World) awaitEqualHeights() error {
 	}
 }
 
-func (w *World) checkHeights() error {
+var errExecutorNotReady = errors.New("the executor is not ready")
+
+// checkHeights returns errExecutorNotReady only if all other honest nodes have converged.
+func (w *World) checkHeights() (err error) {
 	for _, n := range w.Nodes {
 		if n.isByzantine {
 			continue
 		}
 		n.isFaulty() // Counts a completed recovery.
 		status := n.GetStatus()
-		if !status.Ready {
+		if !status.Ready && n.ID.Role() == ledger.RoleExecutor {
+			err = fmt.Errorf("%s: %w", n.ID, errExecutorNotReady)
+			continue
+		} else if !status.Ready {
 			return fmt.Errorf("%s is not ready", n.ID)
 		}
 		for _, actual := range status.Collections {
@@ -132,7 +138,7 @@ func (w *World) checkHeights() error {
 			}
 		}
 	}
-	return nil
+	return err
 }
 
 func buildCommitKey(collection *ledger.Collection) []byte {
@@ -148,6 +154,7 @@ func (n *Node) readStoredHeight(collection *ledger.Collection) uint64 {
 func (w *World) checkReplicas() error {
 	for _, c := range w.monitor.chains {
 		stateByShard := make([][]byte, w.Parameters.ShardCount)
+		bundles := map[bundleKey][]byte{}
 		for _, n := range w.Nodes {
 			if company := n.ID.Cluster().Company; n.isByzantine || n.Store == nil || !c.hasMember(company) || !c.isFollowedBy(company, c.getTip().Height+1) {
 				continue
@@ -156,7 +163,7 @@ func (w *World) checkReplicas() error {
 			if n.ID.Role() == ledger.RoleOrderer {
 				err = n.checkStoredChain(c)
 			} else {
-				err = n.checkState(c, &stateByShard[n.ID.Cluster().Shard])
+				err = errors.Join(n.checkState(c, &stateByShard[n.ID.Cluster().Shard]), n.checkBundles(c, bundles))
 			}
 			if err != nil {
 				return fmt.Errorf("collection %s at %s: %w", c.collection.Name, n.ID, err)
@@ -204,6 +211,33 @@ func (n *Node) checkState(c *chain, expected *[]byte) error {
 		*expected = state
 	} else if !bytes.Equal(*expected, state) {
 		return errors.New("records differ from those of another executor of the shard")
+	}
+	return nil
+}
+
+type bundleKey struct {
+	cluster ledger.ClusterID
+	height  uint64
+}
+
+// checkBundles compares an executor's stored bundles with those in expected, to which it adds the others.
+// No digest of the state covers them, and a lagging peer copies a block only if g+1 executors have stored the same bytes.
+func (n *Node) checkBundles(c *chain, expected map[bundleKey][]byte) error {
+	store := records.NewStore(n.Store)
+	for height := c.getTip().Height; height > 0; height-- {
+		bundle, found, err := store.GetBundle(uint64(c.collection.ID), height)
+		key := bundleKey{n.ID.Cluster(), height}
+		switch other, isKnown := expected[key]; {
+		case err != nil:
+			return err
+		case !found:
+		case !isKnown:
+			expected[key] = bytes.Clone(bundle)
+		case !bytes.Equal(bundle, other):
+			return fmt.Errorf("the stored bundle of block %d differs from that of another executor of the cluster", height)
+		default:
+			n.world.Counters["check/equal stored bundles"]++
+		}
 	}
 	return nil
 }
