@@ -37,6 +37,10 @@ func (w *World) AwaitReceipts() error {
 func (w *World) Finish() error {
 	w.Network.Heal()
 	w.Network.ClearConditions()
+	// A base lasts 15 s there, and has many tiny chunks. See journal/bugs/coupled-progress/rebuild-slower-than-bases.md.
+	if conditions := &w.Network.DefaultConditions; w.hasShortRetention {
+		conditions.MaxDelay = min(conditions.MaxDelay, conditions.MinDelay+5*time.Millisecond)
+	}
 	w.restartNodes()
 	// Replicas converge before the readback too, so that no new block hides a stuck one.
 	for _, step := range []func() error{w.AwaitReceipts, w.awaitQueries, w.AwaitConvergence, w.readBack, w.AwaitConvergence} {
@@ -59,6 +63,12 @@ func (w *World) AwaitConvergence() error {
 	if !slices.ContainsFunc(w.Nodes, (*Node).IsByzantine) {
 		if err := w.completeFormatApprovals(); err != nil {
 			return err
+		}
+		// The wait for a rebuilt executor can exceed that for quiescence.
+		if w.hasShortRetention {
+			if err := w.awaitEqualHeights(); err != nil {
+				return err
+			}
 		}
 		if err := w.awaitQuiescence(); err != nil {
 			return err
