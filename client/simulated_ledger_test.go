@@ -42,7 +42,10 @@ func runLedgerWith(t *testing.T, format ledger.Format, collections []string, tes
 	t.Parallel()
 	topology := sim.NewTopology(ledgerShardCount, 0, 0, 0, collections...)
 	topology.Format, topology.CheckpointBytes = format, 1<<20
-	world := require.Value(sim.NewWorld(1, topology, sim.Options{UsesRealCrypto: true}))
+	runWorld(t, require.Value(sim.NewWorld(1, topology, sim.Options{UsesRealCrypto: true})), test)
+}
+
+func runWorld(t *testing.T, world *sim.World, test func(*testing.T, *simulatedLedger)) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(simnet.StartTime))
 		l := &simulatedLedger{t: t, world: world}
