@@ -86,3 +86,24 @@ func TestOnlyRemovedMemberCannotBeAddedAgain(t *testing.T) {
 	options = MembershipOptions{Collection: "a+b", AddedMember: "c", ExchangeDirectory: c.exchange}
 	c.requireError(c.runStep("a", changeMembers), "cannot be added again")
 }
+
+// The backup is from between the two runs of "collection join".
+func TestRecoveryEndsAnAdditionThatTheNodesHave(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	companyPath, backupPath := filepath.Join(c.root, "a"), filepath.Join(c.root, "backup")
+	c.runSteps("a", func(d *Directory) error {
+		d.state.JoinKeys = map[string][]*wire.CollectionSecret{"a+b": {{KeyEpoch: 1}}, "b+c": {{KeyEpoch: 1}}}
+		return d.saveState()
+	})
+	c.replaceTree(backupPath, companyPath)
+	c.updateNodes("lost", allOrderers...)
+	c.replaceTree(companyPath, backupPath)
+	c.requireNoError(c.recoverFromNodes(allOrderers...))
+	c.runSteps("a", func(d *Directory) error {
+		if len(d.state.JoinKeys) != 1 || d.state.JoinKeys["b+c"] == nil {
+			t.Errorf("the recovered directory has %d unfinished additions, expected only that to b+c", len(d.state.JoinKeys))
+		}
+		return nil
+	})
+}

@@ -42,14 +42,20 @@ func (d *Directory) ApproveFormat(options FormatOptions) (names []string, _ erro
 			return nil, fmt.Errorf("%w:\n%w", ErrNotUpgradable, err)
 		}
 	}
+	// Format 2 has no closure, so a collection may have been listed as abandoned, and have been used afterwards.
+	unstartedNames := slices.DeleteFunc(d.listAbandonedNames(), d.mayHaveStarted)
 	if options.IsCheckOnly {
+		for _, name := range unstartedNames {
+			if slices.Contains(names, name) {
+				d.warnings = append(d.warnings, fmt.Sprintf("the approval also closes the abandoned collection %q, unless that is closed already", name))
+			}
+		}
 		return names, nil
 	}
 	if err := d.ApproveChanges(changes...); err != nil {
 		return nil, err
 	}
-	// Format 2 has no closure, so a collection may have been listed as abandoned, and have been used afterwards.
-	if err := d.closeAbandonedCollections(slices.DeleteFunc(d.listAbandonedNames(), d.mayHaveStarted)); err != nil {
+	if err := d.closeAbandonedCollections(unstartedNames); err != nil {
 		return nil, err
 	}
 	return names, d.saveState()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -183,6 +184,13 @@ func TestApprovalClosesUnstartedCollectionThatFormat2HasAbandoned(t *testing.T) 
 	c.confirmRunningNodes(func(state *nodestate.State) {
 		state.Collections = []nodestate.Collection{{ID: directory.ComputeCollectionID("all"), IsStarted: true}}
 	}, c.listNodes()...)
+	c.runSteps("a", func(d *Directory) error {
+		_, err := d.ApproveFormat(FormatOptions{IsCheckOnly: true})
+		if warnings := d.ListWarnings(); len(warnings) != 1 || !strings.Contains(warnings[0], `closes the abandoned collection "a+b"`) {
+			t.Errorf("the check has the warnings %q, expected one of the closure", warnings)
+		}
+		return err
+	})
 	c.runSteps("a", approveFormat)
 	c.requireNextSteps(`the abandoned collections ["all"] are open`, "cordon company update")
 	c.runSteps("a", func(d *Directory) error {

@@ -212,6 +212,7 @@ func (d *Directory) adoptCollections(directory *ledger.Directory, encoded *wire.
 		}
 		adopted.ReservedKeyEpoch = lastKeyEpoch + keyEpochGap
 		d.state.Collections[descriptor.Name] = adopted
+		delete(d.state.JoinKeys, descriptor.Name)
 	}
 	return nil
 }
