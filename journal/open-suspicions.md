@@ -27,12 +27,10 @@ Models noted these while they tested or changed the code after v0.3.0. Unless an
 
 - `audit --height` may report a block as deleted that only the first orderer has pruned. An unstarted collection may fire `CordonCollectionStalled` for good.
 - Seen: after the recovery of a directory from before an addition, executors refuse updates until `change-members --add` is repeated, which no message says.
-- Seen: a newcomer that has joined, and recovers an earlier directory, is still asked to join.
 - A dependent with two omitted members lets an approver erase. If it then adds a third, they may read the erased position until a split commits.
 - A member that is added to a dependent after a split may see which members the foreign dependency has omitted.
 - Beside a dependent with a split, the backup of a rebuilt executor may not restore with a slightly older one of the orderers.
-- Seen once: a `chunks` file of 0 bytes passes a backup's verification. After a backup by v0.3.0 of a later node, `backup verify` calls its report damaged or outdated.
-- Seen once: `collection upgrade --check` does not say that the approval closes an abandoned collection.
+- Seen once: after a backup by v0.3.0 of a later node, `backup verify` calls its report damaged or outdated.
 - Seen once: with a directory and key backups from before `accept`, a plan said that nothing is lost, and a lost executor then refused its update.
 - If an idle node cannot create its probe's file on a full disk, it may not probe until it restarts.
 - Seen: rebuilt executors were not ready after 30 s beside a collection that a partner had not started. They need a checkpoint or a tagged block of each dependent, so a partner's outage may have that effect too.
@@ -44,6 +42,12 @@ Models noted these while they tested or changed the code after v0.3.0. Unless an
 - With a dependency that is written only every few seconds, a voter may notice a long lag later than its leader, and complain.
 - A slow cluster whose first release takes over 15 s counts as stopped, and requests no slowdown. Frequent requests for slowdowns show more of a cluster's load to partners.
 - Seen on saturated cores: emptied orderers needed over 60 s after changes of members, and receipts once resumed 36 s after readiness.
+
+## Decided since
+
+- A newcomer that had joined, and recovered an earlier directory, was still asked to join, and could not rotate its authority key. The recovery now deletes the keys of that addition: `TestRecoveryEndsAnAdditionThatTheNodesHave`.
+- `collection upgrade --check` now names the abandoned collections that the approval closes.
+- A `chunks` file of 0 bytes passes a backup's verification, as an absent one does. That is no bug: the file only repeats what the store has, and the scrub notices it.
 
 ## Changes that no independent test has tried to break
 

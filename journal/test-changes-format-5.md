@@ -116,6 +116,27 @@ A model that wrote none of these changes compared them with the commits, and ran
 | `TestCacheKeepsNoPartOfReleasedTable`, `TestConditionSeesDeletionWhoseTombstoneIsGone`, `TestFollowerFetchesWhatEnoughVotersRequest`, two tests that also run in format 4 | A fixed bug, and further cases | Stricter |
 | The fixtures of consensus, delivery and filters, and the simulator's `TrackTransmission` | New methods; blocks 1 s apart; a message that waits for a first connection is pending | No assertion changed |
 
+## Intervals, delays by regret, applications and authority keys
+
+A model that wrote none of these changes read every existing test that changed after f8efb0db, and ran those that a row says. None hid a regression.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's seeds with a retention | No check of quiescence, and 60 s more to converge | **Restored.** 87 of 90 sampled waits ended in quiescence. The others had checkpoints of 1 MiB, where a timed checkpoint follows each probe, and only those stay exempt. Only an executor's readiness gets the further 60 s. A fresh seed then found [a bug](bugs/coupled-progress/rebuild-slower-than-bases.md) |
+| `TestRecordsComeFromAllPeersWithoutRoundTripPerPage` | Three quarters of a round trip per page, and an eighth from each peer | **Restored** to two thirds and a quarter. It takes 0.48 round trips, and the peers send 37 and 12 of 39 MiB |
+| The simulator's check of wire versions | A lane's status may answer a Byzantine node of an earlier version | As strict for every honest receiver. No released program requests that status |
+| `selectCheckedEntries` | It drops a learned collection by its name | As strict: only for an unscoped client of a member, and planted violations cover the others |
+| `newSettledDriver` | 12 s of warm-up instead of 20, which no report listed | As strict. Its tests pass with 20 s too |
+| The Kraft cases, `TestSenderWithoutNoise`, the other tests of the delay | Levels instead of durations, a driver that reviews, two more cases | Same limits. `minDelay` was `Resolution` |
+| `TestKnownBugFaultyExecutorLeaksThroughReleaseTimes` | A stronger sender, with an executor down | It still shows the leak |
+| `TestOnlyStallsInMostSamplesAreADelay`, and three more tests of the budget | Other samples and expected steps | **Different:** they assert the retuned rule exactly. Two of them now disconnect a peer, so they no longer show a request while all peers are up |
+| `TestProfileLearnsMovedOrderer` | A moved address is added, and replaces none | It follows the new rule. It counts the earlier addresses, and no longer compares an edited one |
+| `TestSlowTransfersBlockNoOtherUserOrCollection` | A user's second collection is refused | It follows the new limit, so only other users are protected |
+| The vaccine example, purges of files, processor counts, sorted sets' prefixes, fixtures and signatures | Further cases or new interfaces | As strict, or stricter |
+
+Two scenarios had failed for rare seeds: `TestExecution06AlteredStateIsRejected` (2 of 2,000 at 515b5fd7) and `TestStarvedVoterEndsNoTermAndLeadsNone` (1 of 1,000).
+They pass 10,000 and 5,000 runs now. In the first, a transfer could finish without asking the faulty peer, and it now asks all peers. The second has since taken the SDK's retries. Neither cause was bisected.
+
 ## Not reviewed
 
 The rewritten tests of the timing channel's model, of transfers between closed collections, and of encrypted updates. The narrower mutation of contract queries was not run.

@@ -207,7 +207,7 @@ func TestRecordsComeFromAllPeersWithoutRoundTripPerPage(t *testing.T) {
 	// The counts include the pages that a peer has prepared for a second copy, so they do not bound the time.
 	const pageCount = blockCount * valueBytes >> 20
 	elapsed := w.network.GetElapsed() - start
-	if elapsed > pageCount*roundTrip*3/4 || min(byteCounts[peers[0]], byteCounts[peers[1]]) < pageCount<<20/8 {
+	if elapsed > pageCount*roundTrip*2/3 || min(byteCounts[peers[0]], byteCounts[peers[1]]) < pageCount<<20/4 {
 		t.Errorf("the peers sent %d and %d bytes in %v, expected a share from each in less than a round trip per page", byteCounts[peers[0]], byteCounts[peers[1]], elapsed)
 	}
 	w.checkAgainstModel()

@@ -1,6 +1,6 @@
 # After a restore that omits a replaced executor, its replacement reports errors
 
-**Open,** and without a test in this repository. It is the remainder of [the refused key backup](restore-accepts-keys-of-replaced-orderer.md).
+**Open.** `TestKnownBugRestoreWithoutOneExecutorIsNotReady` shows the cause in the simulator. It is the remainder of [the refused key backup](restore-accepts-keys-of-replaced-orderer.md).
 
 **Found by** a model-run test of that fix, on the real programs, in two of two runs.
 

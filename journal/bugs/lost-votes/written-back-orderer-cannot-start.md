@@ -1,6 +1,6 @@
 # An orderer detected a write-back, and then exited at each start
 
-**Open,** and without a test in this repository.
+**Open.** `TestKnownBugInconsistentCopyStopsOrdererAtEachStart` plants an inconsistent record in a copy.
 
 **Found by** a model-run test of copied files, on the real programs, in three of four runs.
 
