@@ -5,10 +5,17 @@ Other flags go to "cordon bench run". A line has the completed tx/s, the local (
 the cores of the nodes + the generator, the nodes' resident GiB, and their CPU time per block and cluster.
 """
 import argparse
+import collections
+import concurrent.futures
+import http.client
 import json
 import pathlib
+import re
+import socket
+import statistics
 import subprocess
 import tempfile
+import time
 
 
 def parse_arguments():
@@ -20,6 +27,7 @@ def parse_arguments():
     parser.add_argument("--shards", type=int)
     parser.add_argument("--rates", type=int, nargs="+", help="replace the phases with the last one's mix at each of these rates")
     parser.add_argument("--seconds", type=int, default=8, help="duration of each of --rates")
+    parser.add_argument("--stages", metavar="REGEXP", help="add the median ms of the matching stages, from each phase's third second on")
     return parser.parse_known_args()
 
 
@@ -38,6 +46,31 @@ def run_program(*words):
     if process.returncode != 0:
         raise RuntimeError(f"{' '.join(words[1:3])} failed: {process.stderr.strip()[-400:]}")
     return process.stdout
+
+
+def take_latencies(node):
+    connection = http.client.HTTPConnection("node")
+    connection.sock = socket.socket(socket.AF_UNIX)
+    connection.sock.connect(str(pathlib.Path(node["data_directory"]).with_name("admin.sock")))
+    connection.request("POST", "/latency")
+    return json.load(connection.getresponse())
+
+
+def sample_stages(nodes, phases, start_time, pattern):
+    """Returns, by phase, a line with the median node's median of each stage. A filter's stages are named after its row."""
+    lines = {}
+    for phase in phases:
+        for sample_time in start_time + 2, start_time + phase["duration_s"] - 0.2:
+            time.sleep(max(sample_time - time.time(), 0))
+            samples = [(node["name"], take_latencies(node)) for node in nodes]
+        medians = collections.defaultdict(list)
+        for name, stages in samples:
+            for stage, latency in stages.items():
+                if latency["count"] > 3 and re.search(pattern, stage):
+                    medians[stage.replace("filter", "".join(re.findall(r"row\d", name)))].append(latency["p50_ms"])
+        lines[phase["name"]] = " ".join(f"{stage} {statistics.median(values):.3g}" for stage, values in sorted(medians.items()))
+        start_time += phase["duration_s"]
+    return lines
 
 
 def format_latency(milliseconds):
@@ -64,12 +97,17 @@ def main():
     arguments, run_flags = parse_arguments()
     generator = arguments.generator or arguments.cordon
     with tempfile.TemporaryDirectory() as root:
-        pathlib.Path(root, "workload.json").write_text(json.dumps(build_workload(arguments)))
+        workload, stage_sampler = build_workload(arguments), None
+        pathlib.Path(root, "workload.json").write_text(json.dumps(workload))
         workload_flag, directory_flag, history_flag = f"--workload={root}/workload.json", f"--dir={root}/deployment", f"--history={root}/history"
         scale_flag = f"--record-scale={arguments.record_scale}"
         run_program(arguments.cordon, "bench", "prepare", workload_flag, directory_flag, scale_flag)
         try:
             run_program(arguments.cordon, "dev", "up", directory_flag)
+            if arguments.stages:
+                nodes, start_time = json.loads(run_program(arguments.cordon, "dev", "status", "--json", directory_flag)), int(time.time() + 4)
+                run_flags.append(f"--start-at={start_time}")
+                stage_sampler = concurrent.futures.ThreadPoolExecutor().submit(sample_stages, nodes, workload["phases"], start_time, arguments.stages)
             summary = json.loads(run_program(generator, "bench", "run", "--json", workload_flag, directory_flag, history_flag, scale_flag, *run_flags))
             logs = pathlib.Path(root, "deployment/nodes").glob("*/*.log")
             new_leader_count = sum(log.read_bytes().count(b"new leader") for log in logs)
@@ -77,7 +115,7 @@ def main():
             run_program(arguments.cordon, "dev", "down", directory_flag)
         for phase in summary["phases"]:
             if phase["name"] not in ("warmup", "readback"):
-                print(format_phase(phase))
+                print(format_phase(phase), stage_sampler.result()[phase["name"]] if stage_sampler else "")
         print(f"{new_leader_count} new leader lines", end="; ")
         try:
             run_program(generator, "bench", "check", workload_flag, history_flag)
