@@ -3,6 +3,7 @@ package executor
 import (
 	"slices"
 
+	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/executor/plan"
 	"pinegate.example/cordon/internal/executor/prepare"
 	"pinegate.example/cordon/internal/ledger"
@@ -82,8 +83,10 @@ func (p *pipeline) startPlanning(header *ledger.Header, prepared *prepare.Block)
 	isUnmet := func(index int) bool { return slices.Contains(unmetDependencies, index) }
 	var b *plan.Block
 	var run *blockRun
+	var announced []seal.Encapsulation
 	p.runRepeatableJob(func() (err error) {
 		b = prepared.Plan()
+		announced = prepared.ListAnnouncements()
 		if !isNext || slices.ContainsFunc(b.Dependencies, isUnmet) {
 			return prepared.PrefetchRemainder()
 		}
@@ -91,6 +94,9 @@ func (p *pipeline) startPlanning(header *ledger.Header, prepared *prepare.Block)
 		return err
 	}, func(failedRevision uint64) {
 		p.planningJobCount--
+		if len(announced) > 0 && p.worker.keys[header.KeyEpoch].isSplit() {
+			p.sessions.Prefetch(p.worker.collection.ID, header.KeyEpoch, announced)
+		}
 		if isNext {
 			p.isExecuting, p.failedRevision = false, failedRevision
 		} else {

@@ -77,7 +77,7 @@ type Client struct {
 	world     *World
 	directory *ledger.Directory
 	script    simnet.Script
-	sessions  map[ledger.CollectionID]*submission.Session
+	sessions  map[ledger.CollectionID]*sessionSet
 	attempts  map[ledger.SubmissionID]attempt
 	// positions holds the highest position in each collection's receipts, which later minimums name.
 	positions map[ledger.CollectionID]uint64
@@ -92,7 +92,7 @@ type Client struct {
 func newClient(w *World, id workload.Client, identity *submission.Identity) *Client {
 	return &Client{
 		Client: id, Company: ledger.CompanyID(id.CompanyIndex + 1), Identity: identity, world: w, directory: w.Consortium.Members[id.CompanyIndex].Directory,
-		sessions: map[ledger.CollectionID]*submission.Session{}, attempts: map[ledger.SubmissionID]attempt{},
+		sessions: map[ledger.CollectionID]*sessionSet{}, attempts: map[ledger.SubmissionID]attempt{},
 		clockEras: map[ledger.CollectionID]uint32{}, formats: map[ledger.CollectionID]ledger.Format{},
 		positions: map[ledger.CollectionID]uint64{},
 	}
@@ -193,13 +193,11 @@ func (c *Client) sendRequest(r *request) {
 	}
 }
 
-func (c *Client) sealRequest(r *request) (err error) {
-	w, session := c.world, c.sessions[r.collection.ID]
-	if session == nil {
-		if session, err = submission.NewSession(c.script.Env.Random(), c.directory, c.directory.FindCollection(r.collection.ID)); err != nil {
-			return err
-		}
-		c.sessions[r.collection.ID] = session
+func (c *Client) sealRequest(r *request) error {
+	w := c.world
+	session, err := c.getSession(r.collection.ID, &r.draft)
+	if err != nil {
+		return err
 	}
 	if r.draft.Minimums == nil {
 		for _, id := range listReads(r.collection, r.draft.Transactions) {
@@ -253,11 +251,8 @@ func (c *Client) handleAnswer(from ledger.NodeID, answer *wire.Receipts) {
 		return
 	}
 	// A new profile discards the sessions, and a repeated receipt can arrive after that.
-	if key, session := receipts[0].Key, c.sessions[a.collection.ID]; session != nil && key.Epoch > session.Key.Epoch {
-		if c.sessions[a.collection.ID], err = submission.NewSessionWithKey(c.script.Env.Random(), c.directory, c.directory.FindCollection(a.collection.ID), key); err != nil {
-			w.ReportViolation("start a session in key epoch %d: %w", key.Epoch, err)
-			return
-		}
+	if key, sessions := receipts[0].Key, c.sessions[a.collection.ID]; sessions != nil && key.Epoch > sessions.key.Epoch {
+		c.sessions[a.collection.ID] = c.newSessionSet(key)
 	}
 	isLatest, needsNewSubmission := a.sealed == a.request.sealed, false
 	if a.route != nil && !a.isComplete() {

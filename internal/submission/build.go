@@ -92,9 +92,13 @@ func (i *Identity) Seal(session *Session, draft *Draft) (*Sealed, error) {
 	for index, transaction := range draft.Transactions {
 		request.Transactions[index], extraSteps = transaction.Encoded, max(extraSteps, transaction.EstimateSourceSteps())
 	}
+	announced, err := session.announceKey(draft.Now)
+	if err != nil {
+		return nil, err
+	}
 	buffers, size := sealingBufferPool.Get().(*sealingBuffers), request.SizeVT()
 	defer sealingBufferPool.Put(buffers)
-	prefix := draft.appendStatements(buffers.plaintext[:0])
+	prefix := draft.appendStatements(buffers.plaintext[:0], announced)
 	buffers.plaintext = slices.Grow(prefix, size)[:len(prefix)+size]
 	// Unlike wire.AppendEncoded, a direct call leaves the message on the stack.
 	if _, err := request.MarshalToSizedBufferVT(buffers.plaintext[len(prefix):]); err != nil {
@@ -122,7 +126,7 @@ func (i *Identity) Seal(session *Session, draft *Draft) (*Sealed, error) {
 		envelope.ProtoReflect().SetUnknown(wire.AppendEncoded(envelope.ProtoReflect().GetUnknown(), &wire.ReadExtension{AllowsStaleReads: true}))
 	}
 	known := session.Roots.findKnownVector(selected)
-	sealed, err := session.sealRequest(key.signer, buffers, draft.Format, extraSteps, envelope, known)
+	sealed, err := session.sealRequest(key.signer, buffers, draft, extraSteps, envelope, known)
 	if err != nil {
 		return nil, err
 	}
@@ -141,17 +145,17 @@ var sealingBufferPool = sync.Pool{New: func() any { return new(sealingBuffers) }
 
 // sealRequest encrypts buffers.plaintext under envelope, and signs the submission.
 func (s *Session) sealRequest(
-	signer crypto.Signer, buffers *sealingBuffers, format ledger.Format, extraSteps int, envelope *wire.Envelope, known *knownVector,
+	signer crypto.Signer, buffers *sealingBuffers, draft *Draft, extraSteps int, envelope *wire.Envelope, known *knownVector,
 ) (*Sealed, error) {
 	reservations := reservationTable{ciphertextBytes: seal.ComputeRequestSize(len(buffers.plaintext)), totalBytes: int(envelope.ResultBytes)}
 	if reservations.ciphertextBytes > ledger.MaxSubmissionBytes {
 		return nil, fmt.Errorf("request of %d bytes exceeds %d", reservations.ciphertextBytes, ledger.MaxSubmissionBytes)
 	}
-	allocated, counter, err := s.allocateKeys(reservations.ciphertextBytes + reservations.totalBytes)
+	allocated, counter, err := s.allocateKeys(reservations.ciphertextBytes+reservations.totalBytes, draft.Now)
 	if err != nil {
 		return nil, err
 	}
-	encodedEnvelope, err := ledger.EncodeEnvelope(envelope, max(format, s.collection.Format), extraSteps)
+	encodedEnvelope, err := ledger.EncodeEnvelope(envelope, max(draft.Format, s.collection.Format), extraSteps)
 	if err != nil {
 		return nil, err
 	}

@@ -36,7 +36,7 @@ func (r *Receipt) ConvertToFormat1(sign func(reply []byte) *wire.Receipts) *Rece
 
 // SealPlaintext returns an encoded submission with the envelope and the signer of content, and any plaintext.
 func (s *Session) SealPlaintext(content *Unsealed, plaintext []byte) []byte {
-	return require.Value(s.sealRequest(content.Signer, &sealingBuffers{plaintext: plaintext}, 0, 0, content.Envelope, nil)).Encoded
+	return require.Value(s.sealRequest(content.Signer, &sealingBuffers{plaintext: plaintext}, &Draft{}, 0, content.Envelope, nil)).Encoded
 }
 
 // Reseal returns content as an encoded submission.

@@ -30,6 +30,7 @@ type Opened struct {
 	clientFormat                  ledger.Format
 	isFeedQuery                   bool
 	checkedShards                 uint64
+	announced                     *seal.Encapsulation
 
 	opener *Opener
 	id     ledger.SubmissionID

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -43,6 +44,7 @@ type Session struct {
 	current        encapsulatedKeys
 	remainingBytes int
 	counter        uint64
+	announced      announcedKeys
 	// spareKeys have encrypted nothing. PrepareKeys adds missingSpareCount more.
 	spareKeys         seal.SessionList
 	missingSpareCount int
@@ -74,12 +76,17 @@ func NewSessionWithKey(random io.Reader, directory *ledger.Directory, collection
 }
 
 // allocateKeys returns the keys and the counter of a submission with byteCount bytes of ciphertext and results.
-func (s *Session) allocateKeys(byteCount int) (_ encapsulatedKeys, counter uint64, err error) {
+func (s *Session) allocateKeys(byteCount int, now time.Time) (_ encapsulatedKeys, counter uint64, err error) {
 	if byteCount > ledger.BytesPerEncapsulation {
 		keys, err := s.allocateExclusiveKeys(ledger.CountRequiredEncapsulations(byteCount))
 		return keys, 0, err
 	}
 	s.mutex.Lock()
+	if byteCount > s.remainingBytes {
+		if keys := s.announced.takeKey(now); keys != nil {
+			s.setCurrent(keys)
+		}
+	}
 	if byteCount > s.remainingBytes && len(s.spareKeys) == 0 {
 		// A key exchange takes as long as sealing several submissions, so it must not hold the mutex.
 		s.mutex.Unlock()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"pinegate.example/cordon/internal/crypto/seal"
 	"pinegate.example/cordon/internal/ledger"
 )
 
@@ -13,14 +14,19 @@ const (
 	keyClaimedPrefix = "\x28\x01"
 	// checkedShardsTag is that of field 6, a varint with Draft.CheckedShards. It follows keyClaimedPrefix.
 	checkedShardsTag = "\x30"
+	// announcementPrefix begins field 7, with the 32 bytes of an announced encapsulation. It is the last statement.
+	announcementPrefix = "\x3a\x20"
 )
 
-func (d *Draft) appendStatements(prefix []byte) []byte {
+func (d *Draft) appendStatements(prefix, announced []byte) []byte {
 	if d.IsKeyClaimed {
 		prefix = append(prefix, keyClaimedPrefix...)
 	}
 	if d.CheckedShards != 0 {
 		prefix = binary.AppendUvarint(append(prefix, checkedShardsTag...), d.CheckedShards)
+	}
+	if announced != nil {
+		prefix = append(append(prefix, announcementPrefix...), announced...)
 	}
 	return prefix
 }
@@ -28,7 +34,12 @@ func (d *Draft) appendStatements(prefix []byte) []byte {
 func (o *Opened) parseStatements(plaintext []byte) {
 	plaintext, o.IsKeyClaimed = bytes.CutPrefix(plaintext, []byte(keyClaimedPrefix))
 	if encoded, found := bytes.CutPrefix(plaintext, []byte(checkedShardsTag)); found {
-		o.checkedShards, _ = binary.Uvarint(encoded) // An invalid varint names no shard.
+		var size int
+		o.checkedShards, size = binary.Uvarint(encoded) // An invalid varint names no shard.
+		plaintext = encoded[max(size, 0):]
+	}
+	if encoded, found := bytes.CutPrefix(plaintext, []byte(announcementPrefix)); found && len(encoded) >= seal.EncapsulationSize {
+		o.announced = new(seal.Encapsulation(encoded))
 	}
 }
 

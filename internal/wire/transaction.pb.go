@@ -1239,12 +1239,12 @@ var File_cordon_v1_transaction_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x1bcordon/v1/transaction.proto\x12\tcordon.v1\x1a\x18cordon/v1/contract.proto\x1a\x15cordon/v1/query.proto\x1a\x1acordon/v1/revocation.proto\"\xa9\x01\n" +
+	"\x1bcordon/v1/transaction.proto\x12\tcordon.v1\x1a\x18cordon/v1/contract.proto\x1a\x15cordon/v1/query.proto\x1a\x1acordon/v1/revocation.proto\"\xaf\x01\n" +
 	"\x10CertifiedRequest\x12$\n" +
 	"\rcertification\x18\x01 \x01(\fR\rcertification\x12\"\n" +
 	"\ftransactions\x18\x02 \x03(\fR\ftransactions\x12!\n" +
 	"\fresult_bytes\x18\x03 \x03(\rR\vresultBytes\x12\x1c\n" +
-	"\texpensive\x18\x04 \x01(\bR\texpensiveJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"j\n" +
+	"\texpensive\x18\x04 \x01(\bR\texpensiveJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"j\n" +
 	"\rCertification\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\fR\n" +

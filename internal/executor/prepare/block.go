@@ -166,5 +166,17 @@ func (b *Block) Plan() *plan.Block {
 	return plan.NewBlock(scope, b.header, local, cross, b.encapsulations)
 }
 
+// ListAnnouncements returns the encapsulations that the block's clients will use later. It follows Plan in its job.
+func (b *Block) ListAnnouncements() (list []seal.Encapsulation) {
+	for _, batch := range b.batches {
+		for _, entry := range batch {
+			if encapsulation, found := entry.Opened.GetAnnouncedEncapsulation(); found {
+				list = append(list, encapsulation)
+			}
+		}
+	}
+	return list
+}
+
 // PrefetchRemainder prefetches for the submissions that Plan opened. It is for a job that will not execute the block.
 func (b *Block) PrefetchRemainder() error { return b.stage.prefetchParts(b.inlineParts) }

@@ -15,6 +15,14 @@ const (
 	timelyValueDelay = 4 * time.Millisecond
 )
 
+// getTimelyDelay is longer for a prefetched session, because the peers' periods end at different times.
+func (p *pendingSession) getTimelyDelay() time.Duration {
+	if p.isOnlyPrefetched() {
+		return 2 * prefetchPeriod
+	}
+	return timelyValueDelay
+}
+
 // isPeerUnavailable reports whether waiting for all 2g+1 values is probably futile. The executor then
 // proves its values and uses its peers' proofs at once, which saves a timeout and a round trip.
 func (x *Exchange) isPeerUnavailable() bool {
@@ -40,7 +48,7 @@ func (x *Exchange) noteArrival(from *peer, id sessionID) {
 		return
 	}
 	cached, isCached := x.cache.Peek(id)
-	if x.pending[id] != nil || isCached && timing.GetRemaining(timelyValueDelay, cached.completedAt, x.env.Now()) > 0 {
+	if x.pending[id] != nil || isCached && timing.GetRemaining(cached.timelyDelay, cached.completedAt, x.env.Now()) > 0 {
 		from.absenceCount = 0
 	}
 }

@@ -62,6 +62,8 @@ type cachedSession struct {
 	session     *seal.Session
 	own         *ownValues
 	completedAt time.Time
+	// A peer's value is timely until timelyDelay after completedAt.
+	timelyDelay time.Duration
 }
 
 // peer is another executor of the cluster.
@@ -89,8 +91,9 @@ type Exchange struct {
 	pending map[sessionID]*pendingSession
 	cache   *simplelru.LRU[sessionID, cachedSession]
 
-	jobQueues map[ledger.CollectionID]*jobQueue
-	publisher *publisher
+	jobQueues  map[ledger.CollectionID]*jobQueue
+	publisher  *publisher
+	prefetcher prefetcher
 }
 
 // New returns the Exchange of executor self, which has executorCount executors in its cluster.
@@ -108,6 +111,7 @@ func New(env node.Env, self ledger.NodeID, executorCount int) *Exchange {
 		}
 	}
 	x.publisher = newPublisher(env, x.peerIDs)
+	x.prefetcher.timer = env.NewTimer(x.startPrefetches)
 	return x
 }
 

@@ -32,7 +32,8 @@ type Lease struct {
 	awaited      []*pendingSession
 	missingCount int
 	// done is nil once the lease has ended.
-	done func(SessionFunc)
+	done       func(SessionFunc)
+	isPrefetch bool
 
 	// The other fields are set by SetCommitted.
 	height  uint64

@@ -164,7 +164,7 @@ func (x *Exchange) completeSession(pending *pendingSession, session *seal.Sessio
 		return
 	}
 	delete(x.pending, pending.id)
-	x.cache.Add(pending.id, cachedSession{session, pending.own, x.env.Now()})
+	x.cache.Add(pending.id, cachedSession{session, pending.own, x.env.Now(), pending.getTimelyDelay()})
 	leases := pending.leases
 	pending.leases = nil
 	for _, lease := range leases {
