@@ -102,10 +102,12 @@ func (t *trial) separateSites() {
 
 func getName(n *sim.Node) string { return n.Directory.FormatNodeName(n.ID) }
 
-// startMachine gives two cores to each node, except the filters outside the first company.
+// startMachine gives one core to each filter outside the first company, and two to the other nodes there.
 func (t *trial) startMachine(n *sim.Node, isSlow bool) {
 	coreCount := 2
-	if n.ID.Role() == ledger.RoleFilter && n.ID.Cluster().Company > 1 {
+	if n.ID.Cluster().Company == 1 {
+		coreCount = *firstCoreCount
+	} else if n.ID.Role() == ledger.RoleFilter {
 		coreCount = 1
 	}
 	n.Host.SetCPU(newCPU(coreCount, 1))

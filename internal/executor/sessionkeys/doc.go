@@ -2,8 +2,8 @@
 // which holds a collection's private key. docs/internals/keys.md describes the protocol.
 //
 // An executor sends its partial value of each new encapsulation to its peers, and normally combines all 2g+1 values
-// without a proof. Until a committed block needs them, the values of several batches share a write. If a committed block still waits after a short time, the executor requests values with proofs, of
-// which g suffice beside its own. Clients announce most encapsulations in earlier blocks, so that no block waits for any of this.
+// without a proof. If a committed block still waits after a short time, the executor requests values with proofs, of
+// which g suffice beside its own. Clients announce most encapsulations in earlier blocks, so few blocks wait at all.
 //
 // Invariants:
 //   - A session is a function of the encapsulation and the collection key, whatever g executors send. Whether a

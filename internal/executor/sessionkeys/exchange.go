@@ -92,7 +92,6 @@ type Exchange struct {
 	cache   *simplelru.LRU[sessionID, cachedSession]
 
 	jobQueues  map[ledger.CollectionID]*jobQueue
-	publisher  *publisher
 	prefetcher prefetcher
 }
 
@@ -110,7 +109,6 @@ func New(env node.Env, self ledger.NodeID, executorCount int) *Exchange {
 			x.peerIDs = append(x.peerIDs, id)
 		}
 	}
-	x.publisher = newPublisher(env, x.peerIDs)
 	x.prefetcher.timer = env.NewTimer(x.startPrefetches)
 	return x
 }

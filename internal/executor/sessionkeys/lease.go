@@ -84,7 +84,6 @@ func (l *Lease) SetCommitted(height uint64) {
 	l.height, l.timer = height, l.exchange.env.NewTimer(l.handleTimeout)
 	l.backoff = timing.Backoff{Initial: initialRetryDelay, Max: maxRetryDelay}
 	l.timer.Reset(unanimityTimeout)
-	l.exchange.publisher.flushMessages()
 }
 
 // Cancel ends the lease without a call of done. It does nothing after the lease has ended.

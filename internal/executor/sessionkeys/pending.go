@@ -84,7 +84,9 @@ func (x *Exchange) publishValues(key *Key, sessions []*pendingSession) {
 			}
 		}
 	}, func() {
-		x.publisher.publishMessages(messages, isAnyCommitted(sessions))
+		for _, message := range messages {
+			x.env.Send(message, x.peerIDs...)
+		}
 		for index, pending := range sessions {
 			pending.own = computed[index]
 			if pending.own == nil {
