@@ -70,3 +70,8 @@ On real processes, with such an orderer stopped 90% of the time in each cluster,
 
 Two slow executors of one shard still hold all shards, since block h+1 reads the results of block h's cross section. Sending its values earlier needs execution by key.
 A leader could instead put a cross section in only every second block, which would delay every cross-shard transaction by half a period. That was not tried.
+
+## Equal orderers that stall
+
+With three orderers that each stall for a quarter of the time, two voters found the leader slow by chance within 20 s in 6 of 100 seeds, by any of the three measurements.
+The margin of the round trip and of the stalls now grows by twice the voter's own jitter, and that of the jitter is 3 ms instead of 2. That leaves 2 of 200 seeds.

@@ -7,7 +7,7 @@ const (
 	// maxJitterSample keeps one long stall, or a lasting change of the round trip, below jitterMargin.
 	maxJitterSample = 20 * time.Millisecond
 	// A peer is slow if its jitter exceeds slowFactor times both the lowest peer's and this node's own by jitterMargin.
-	jitterMargin = 2 * time.Millisecond
+	jitterMargin = 3 * time.Millisecond
 )
 
 // jitterMeter holds the recent differences between consecutive round trips to one peer. Their mean is about the time for

@@ -74,13 +74,13 @@ func (t *SpeedTable) AddRound(getRoundTrip func(peer ledger.NodeID) time.Duratio
 		peer.roundTrips.AddSample(getRoundTrip(peer.id))
 		peer.jitter.addSample(getRoundTrip(peer.id))
 		peer.stalls <<= 1
-		if getRoundTrip(peer.id)-roundReference > getMaxExcess(roundReference) {
+		if getRoundTrip(peer.id)-roundReference > t.getMaxExcess(roundReference) {
 			peer.stalls |= 1
 		}
 	}
 	t.reference = findReference(compared, t.faultBound, (*peerSpeed).getMedian)
 	t.quorumRoundTrip = findReference(t.peers, t.faultBound, (*peerSpeed).getMedian)
-	maxExcess := getMaxExcess(t.reference)
+	maxExcess := t.getMaxExcess(t.reference)
 	stallLimit := max(minStallCount, stallFactor*findReference(compared, t.faultBound, (*peerSpeed).countStalls))
 	lowestJitter := maxJitterSample
 	for _, peer := range compared {
@@ -106,8 +106,9 @@ func (p *peerSpeed) getMedian() time.Duration { return p.roundTrips.GetMedian() 
 
 func (p *peerSpeed) countStalls() int { return bits.OnesCount64(p.stalls) }
 
-func getMaxExcess(reference time.Duration) time.Duration {
-	return (slowFactor-1)*reference + slowMargin
+// getMaxExcess grows with this node's own jitter, since its peers may stall as much, and equal peers then differ by chance.
+func (t *SpeedTable) getMaxExcess(reference time.Duration) time.Duration {
+	return (slowFactor-1)*reference + slowMargin + slowFactor*t.ownJitter.computeMean()
 }
 
 // findReference returns the highest value of peers without the faultBound highest.

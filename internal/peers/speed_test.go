@@ -52,3 +52,21 @@ func TestSpeedTableMarksOnlyLastingOutliers(t *testing.T) {
 		}
 	}
 }
+
+func TestStalledNodeToleratesALargerExcess(t *testing.T) {
+	for lateness, expectedSlow := range map[time.Duration]bool{0: true, 4 * time.Millisecond: false} {
+		table := NewSpeedTable([]ledger.NodeID{0, 1, 2}, 1)
+		for round := range 100 {
+			table.AddOwnLateness(time.Duration(round%2) * lateness)
+			table.AddRound(func(peer ledger.NodeID) time.Duration {
+				if peer == 0 && round >= 90 {
+					return 16 * time.Millisecond
+				}
+				return 2 * time.Millisecond
+			}, func(ledger.NodeID) bool { return false })
+		}
+		if table.IsSlow(0) != expectedSlow {
+			t.Errorf("with an own jitter of %s, IsSlow is %t, expected %t", lateness, !expectedSlow, expectedSlow)
+		}
+	}
+}
