@@ -13,7 +13,7 @@ Each row is one run of [the model](full-size-model.md), and describes the maker'
 | None | 1,329 | 529 | 0.94 | 5.6 / 35.0 |
 | The values of a block that causes no release in the company wait for up to 8 ms | 1,091 | 546 | 0.89 | 5.5 / 32.5 |
 | Not adopted: up to 16 ms | 1,051 | 538 | 0.87 | 5.3 / 30.5 |
-| The partial values of streamed batches leave at most every 8 ms | 1,102 | 425 | 0.86 | 5.5 / 30.8 |
+| The partial values of streamed batches leave at most every 8 ms. [Announced sessions](announced-sessions.md) have replaced that | 1,102 | 425 | 0.86 | 5.5 / 30.8 |
 
 Together they save 15% of the writes and 9% of the CPU time. The p99 of one run is within the noise. We had expected to halve the first column.
 
