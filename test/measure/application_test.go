@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -60,6 +59,16 @@ func (f *applicationFixture) postToGateway(b *testing.B, path, body, expected st
 	}
 }
 
+func (f *applicationFixture) receiveLots(b *testing.B, lotCount int) {
+	var receipts []client.Operation
+	for index := range lotCount {
+		receipts = append(receipts, client.Call("warehouse", "receive", callArguments{"product": "flu", "lot": fmt.Sprint(index), "expiry": fmt.Sprint(3000 + index*7919%5000), "doses": 10}))
+	}
+	for calls := range slices.Chunk(receipts, 100) {
+		f.submitCalls(b, f.client, calls...)
+	}
+}
+
 // timeInterfaces times a call and its dry run through each interface. Each iteration gets a new order.
 func (f *applicationFixture) timeInterfaces(b *testing.B, name, contract, function string, arguments callArguments) {
 	runCommand := func(b *testing.B, encoded []byte, flags ...string) {
@@ -98,7 +107,6 @@ func (f *applicationFixture) timeInterfaces(b *testing.B, name, contract, functi
 
 // BenchmarkApplication times calls with discovered keys, and their dry runs. Run it with -benchtime 5x.
 func BenchmarkApplication(b *testing.B) {
-	const lotCount, clientCount = 10_000, 16
 	f := startApplicationFixture(b)
 	b.Run("one get", func(b *testing.B) {
 		for b.Loop() {
@@ -114,34 +122,8 @@ func BenchmarkApplication(b *testing.B) {
 		f.timeInterfaces(b, fmt.Sprint("ship ", unitCount, " units"), "pallets", "ship", callArguments{"pallet": units[0], "to": "a"})
 	}
 
-	var receipts []client.Operation
-	for index := range lotCount {
-		receipts = append(receipts, client.Call("warehouse", "receive", callArguments{"product": "flu", "lot": fmt.Sprint(index), "expiry": fmt.Sprint(3000 + index*7919%5000), "doses": 10}))
-	}
-	for calls := range slices.Chunk(receipts, 100) {
-		f.submitCalls(b, f.client, calls...)
-	}
+	f.receiveLots(b, 10_000)
 	for _, count := range []int{1, 100} {
 		f.timeInterfaces(b, fmt.Sprint("allocate ", count, " lots"), "warehouse", "allocate", callArguments{"product": "flu", "doses": 10 * count})
 	}
-	b.Run("16 clients allocate 4 orders each", func(b *testing.B) {
-		var clients []*client.Client
-		for range clientCount {
-			clients = append(clients, harness.OpenClient(b, f.profilePath))
-		}
-		var orderCount, missCount atomic.Int64
-		for b.Loop() {
-			var group sync.WaitGroup
-			for _, each := range clients {
-				group.Go(func() {
-					for range 4 {
-						order := callArguments{"order": fmt.Sprint(f.lastID.Add(1)), "product": "flu", "doses": 1 + orderCount.Add(1)*13%30}
-						missCount.Add(int64(f.submitCalls(b, each, client.Call("warehouse", "allocate", order)).MissCount))
-					}
-				})
-			}
-			group.Wait()
-		}
-		b.ReportMetric(1+float64(missCount.Load())/float64(orderCount.Load()), "attempts/order")
-	})
 }
