@@ -59,6 +59,9 @@ func (c *Client) startQuery(ctx context.Context, selection Query, kind, argument
 	}
 	if err == nil && !c.getIdentity().HasCredential(run.target.Collection) {
 		err = fmt.Errorf("%w %q", ErrNoCredential, run.target.Name)
+		if run.target != run.source && c.parent == nil {
+			err = fmt.Errorf("%w; to read via it, issue the profile with --scope %s:%s", err, run.target.Name, run.source.Name)
+		}
 	}
 	if err != nil {
 		return nil, &QueryError{Cause: err}

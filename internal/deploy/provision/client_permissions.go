@@ -45,6 +45,10 @@ func (m *Member) applyPermissions(client ClientSpec, credentials []*wire.Credent
 		if size := permissions.SizeVT(); size > maxPermissionBytes {
 			return nil, fmt.Errorf("the roles and prefixes of one collection take %d bytes, expected at most %d", size, maxPermissionBytes)
 		}
+		// A named scope may serve only to read its dependencies.
+		isUsable = isUsable || len(client.Scopes) > 0 && slices.ContainsFunc(permissions.Grants, func(grant *wire.Grant) bool {
+			return slices.Contains(credential.ReadableDependencies, grant.Collection)
+		})
 		if submission.SetPermissions(credential, permissions); isUsable || len(grants) == 0 {
 			kept = append(kept, credential)
 		}
@@ -53,6 +57,17 @@ func (m *Member) applyPermissions(client ClientSpec, credentials []*wire.Credent
 		return nil, errors.New("no prefix is in a collection that it may use")
 	}
 	return kept, nil
+}
+
+// checkScopesAreKept takes the result of applyPermissions.
+func (m *Member) checkScopesAreKept(client ClientSpec, credentials []*wire.Credential) error {
+	for _, scope := range client.Scopes {
+		id := m.Parameters.ComputeCollectionID(scope.Collection)
+		if !slices.ContainsFunc(credentials, func(credential *wire.Credential) bool { return credential.Collection == uint64(id) }) {
+			return fmt.Errorf("no prefix is in %q or in a dependency that its scope lists; add --read or --write for one of those, or remove that --scope", scope.Collection)
+		}
+	}
+	return nil
 }
 
 // DescribePermissions reverses applyPermissions for the result of VerifyCredentials. It sets only the fields that this reads.

@@ -71,6 +71,9 @@ func (m *Member) BuildClientProfile(env Environment, client ClientSpec, getAddre
 	if err == nil {
 		credentials, err = m.grantPermissions(env, client, credentials, env.Now.Add(cmp.Or(client.Lifetime, DefaultCredentialLifetime)).Unix())
 	}
+	if err == nil {
+		err = m.checkScopesAreKept(client, credentials)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("scope of client %q: %w", client.Name, err)
 	}

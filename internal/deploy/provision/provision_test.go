@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -139,6 +140,10 @@ func TestScopedProfileNamesOnlyItsCollection(t *testing.T) {
 	client.Scopes[0].ReadableDependencies = []string{"orders-b"}
 	if _, err := member.BuildClientProfile(newEnvironment(), client, getAddress); err == nil {
 		t.Error("a scope with a collection that is not a dependency was accepted")
+	}
+	client.Scopes, client.Readable = []provision.Scope{{Collection: "orders-a"}, {Collection: "orders-b"}}, []string{"orders-a:lot/"}
+	if _, err := member.BuildClientProfile(newEnvironment(), client, getAddress); err == nil || !strings.Contains(err.Error(), `no prefix is in "orders-b"`) {
+		t.Errorf("a scope without a prefix gave the error %v", err)
 	}
 }
 
