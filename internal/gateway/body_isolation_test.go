@@ -140,4 +140,21 @@ func TestSlowTransfersBlockNoOtherUserOrCollection(t *testing.T) {
 			t.Errorf("a load of %v got %s, expected isAdmitted %t", group, response.Body, isAdmitted)
 		}
 	}
+
+	// A second user takes all the slots that it can get.
+	for isAdmitted := true; isAdmitted; {
+		body, input := io.Pipe()
+		defer input.CloseWithError(io.ErrUnexpectedEOF)
+		slot := g.transferSlots.NewHolder(&pagebudget.Account{Group: "ben"}, func() {})
+		if isAdmitted = slot.TryAcquire(1, 0); isAdmitted {
+			slot.Release()
+			uploads.Go(func() { postLoad(t.Context(), "ben", "all", "&format=jsonl", body) })
+			require.Value(input.Write([]byte(" ")))
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if response := postLoad(ctx, "cai", "all", "", nil); !strings.Contains(response.Body.String(), "format") {
+		t.Errorf("a load of a third user got %s, expected its admission", response.Body)
+	}
 }

@@ -149,7 +149,7 @@ func newGateway(stopping context.Context, timeout time.Duration) *gateway {
 	g := &gateway{
 		timeout: timeout, stopping: stopping, byteBudget: pagebudget.NewBudget(maxHeldBytes, maxHeldBytes),
 		fetchSlots: pagebudget.NewBudget(maxFetchCount, maxGroupFetchCount), streamSlots: pagebudget.NewBudget(maxStreamCount, maxGroupStreamCount),
-		transferSlots: pagebudget.NewBudget(maxTransferCount, maxGroupTransferCount),
+		transferSlots: newTransferSlots(),
 	}
 	g.metrics = g.buildMetrics()
 	g.mux = g.buildMux()

@@ -26,11 +26,19 @@ const (
 	maxLoadBytes = 1 << 30
 	// A transfer can take hours and is never evicted, so one user gets only a part of the slots, in all collections together.
 	maxTransferCount, maxGroupTransferCount = 64, 32
+	// reservedTransferCount slots are only for users who have none.
+	reservedTransferCount = 24
 )
 
 var loadParameters = []string{"key...", "prefix", "value", "format", "encoding", "header_line", "skip_lines...", "record_lines...", "check"}
 
 func (r *route) isTransfer() bool { return r.path == filePath || r.path == loadsPath }
+
+func newTransferSlots() *pagebudget.Budget {
+	slots := pagebudget.NewBudget(maxTransferCount, maxGroupTransferCount)
+	slots.Reserve = reservedTransferCount
+	return slots
+}
 
 // runTransfer is the rest of runRoute for a transfer.
 func (e *exchange) runTransfer(route *route) error {
@@ -41,8 +49,8 @@ func (e *exchange) runTransfer(route *route) error {
 	defer cancel()
 	slot := e.transferSlots.NewHolder(&pagebudget.Account{Group: e.user.Name, StartedAt: e.startedAt}, func() {})
 	if slot.Acquire(ctx, 1) != nil {
-		return newProblem(codeOverloaded, "the loads and file requests in progress have reached the limit of %d for this user, or %d in all",
-			maxGroupTransferCount, maxTransferCount)
+		return newProblem(codeOverloaded, "the loads and file requests in progress have reached the limit of %d for this user, or %d in all, of which %d are for users without one",
+			maxGroupTransferCount, maxTransferCount, reservedTransferCount)
 	}
 	defer slot.Release()
 	controller := http.NewResponseController(e.writer)

@@ -13,6 +13,8 @@ const overdraftFactor = 2
 // Budget is a weighted semaphore of bytes or slots, whose holders it can evict.
 type Budget struct {
 	limit, groupLimit int64
+	// Reserve is the part of the limit that only a group without an amount can acquire. Set it before the first use.
+	Reserve int64
 
 	mutex   sync.Mutex
 	used    int64
@@ -94,7 +96,7 @@ func (h *Holder) TryAcquire(amount, headroom int64) bool {
 	b := h.budget
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if g := b.groups[h.groupKey]; g != nil && g.used+amount > b.groupLimit || b.used+amount+headroom > b.limit || b.selectWaiter() != nil {
+	if g := b.groups[h.groupKey]; g != nil && (g.used+amount > b.groupLimit || b.needsReserve(g, amount)) || b.used+amount+headroom > b.limit || b.selectWaiter() != nil {
 		return false
 	}
 	h.addAmount(amount)
@@ -192,7 +194,12 @@ func (b *Budget) removeWaiter(w *waiter) {
 	}
 }
 
-// selectWaiter returns the next waiter of the group that holds least, or nil if each one waits for its groupLimit.
+// needsReserve reports whether g, which already holds an amount, could get the further amount only from the reserve.
+func (b *Budget) needsReserve(g *group, amount int64) bool {
+	return b.Reserve > 0 && g.used > 0 && b.used+amount > b.limit-b.Reserve
+}
+
+// selectWaiter returns the next waiter of the group that holds least, or nil if each one waits for its groupLimit or the reserve.
 func (b *Budget) selectWaiter() (selected *waiter) {
 	for _, g := range b.waitingGroups {
 		next := g.waiters[0]
@@ -200,7 +207,7 @@ func (b *Budget) selectWaiter() (selected *waiter) {
 			next = g.waiters[len(g.waiters)-1]
 		}
 		isWithinGroupLimit := b.groupLimit >= b.limit || g.used+next.amount <= b.groupLimit
-		if isWithinGroupLimit && (selected == nil || g.used < selected.holder.group.used) {
+		if isWithinGroupLimit && !b.needsReserve(g, next.amount) && (selected == nil || g.used < selected.holder.group.used) {
 			selected = next
 		}
 	}
