@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -65,6 +66,8 @@ type Contract struct {
 	PurgeablePrefixes []string `json:"purgeable_prefixes,omitempty"`
 	// Version counts installations. It is zero until every member has approved one source.
 	Version uint64 `json:"version"`
+	// IsRetired is set if the installed version is a retirement, whose source is empty.
+	IsRetired bool `json:"retired,omitempty"`
 	// Digest is the SHA-256 of the installed source, in hexadecimal.
 	Digest string `json:"digest,omitempty"`
 	// The version runs at every position after Position, whose block time is InstalledAt.
@@ -94,11 +97,22 @@ type Proposal struct {
 	WaitingFor []string `json:"waiting_for"`
 }
 
+var emptySourceDigest = sha256.Sum256(nil)
+
+func isRetirement(version *wire.ContractVersion) bool {
+	return bytes.Equal(version.SourceDigest, emptySourceDigest[:])
+}
+
+func (c *collectionState) buildRetiredError(name string, version *wire.ContractVersion) error {
+	return fmt.Errorf("contract %q is retired since %s:%d", name, c.Name, version.Position)
+}
+
 func (c *collectionState) convertContract(entry *wire.ContractEntry, removedMembers []uint32, addedMembers []*wire.NamedMember) Contract {
 	converted := Contract{Name: entry.Name}
 	if version := contract.GetInstalledVersion(entry); version != nil {
 		converted.Version, converted.Digest = version.Number, hex.EncodeToString(version.SourceDigest)
 		converted.Position, converted.InstalledAt = version.Position, time.Unix(0, version.TimestampNs).UTC()
+		converted.IsRetired = isRetirement(version)
 	}
 	digests := make(map[ledger.CompanyID]string)
 	for _, approval := range entry.Approvals {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/contract/evaluation"
 	"pinegate.example/cordon/internal/contract/script"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -24,6 +25,7 @@ type contractCache struct {
 	snapshot atomic.Pointer[contractSnapshot]
 	// evaluated is separate from snapshot, since an evaluation may read an earlier or a lagging position.
 	evaluated evaluatedPrograms
+	hints     evaluation.Hints
 	// queueSize counts the transactions with calls that wait for a fetch or a search, and are in no route.
 	queueSize queueSize
 }

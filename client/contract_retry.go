@@ -55,6 +55,9 @@ func (c *collectionState) bindCalls(body *wire.Transaction, snapshot *contractSn
 		if program == nil {
 			return nil, errProgramNotCached
 		}
+		if isRetirement(version.ContractVersion) {
+			return nil, c.buildRetiredError(call.Contract, version.ContractVersion)
+		}
 		hasPrefixes, err := contract.DeclareCallKeys(call, program, c.Name, c.resolveSource)
 		if err != nil {
 			return nil, err

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -34,8 +33,6 @@ def follow(ctx, key):
     return key
 def link_keys(args): return [write("links"), write_under("link/")]
 def link(ctx, args): ctx.put(args[0], args[1])
-def stamp_keys(args): return [write("stamps"), write_under("stamp/")]
-def stamp(ctx, args): ctx.put("stamp/%%d" %% ctx.position, "")
 `
 
 func (l *simulatedLedger) installAllocator(scanLimit int) *Client {
@@ -93,11 +90,6 @@ func TestKeysAreDiscoveredWithoutADiscoveryFunction(t *testing.T) {
 		}
 		if evidence := require.Value(c.VerifyProof(receipt.BuildProof(Disclosure{Request: true, Result: true}))); !c.IsProofOf(evidence, transaction) {
 			t.Error("the proof does not match the transaction")
-		}
-
-		_, err := c.Submit(t.Context(), newStockCall("stamp", nil))
-		if unknown, _ := errors.AsType[*UnknownError](err); unknown == nil || unknown.Reason != ReasonKeysNotDiscovered {
-			t.Errorf("a key that depends on the position gives %v", err)
 		}
 	})
 }

@@ -22,7 +22,8 @@ type EvaluationQuery struct {
 	// DependencyPositions holds, by name, the positions at which the call reads other collections, such as those of a transaction's ID.
 	// With At it must have each collection that the call reads. Without At, the others are read at their latest position.
 	DependencyPositions map[string]uint64
-	// Time is the call's ctx.time. It defaults to this machine's clock, but with At a call that reads the time needs it.
+	// Time is the call's ctx.time. It defaults to this machine's clock or, with At, to the time of the collection's last change up to At.
+	// A profile that is limited to prefixes cannot read that, and must set Time if the call uses it.
 	Time time.Time
 }
 
@@ -82,22 +83,48 @@ func (c *Client) Evaluate(ctx context.Context, selection EvaluationQuery, operat
 		positions.Store(collection, position)
 	}
 	cache := evaluation.NewCache(queryReader{ctx, c, selection.Collection, run.target.Name, positions})
-	if state.hasPrefixes {
-		state.keyFailure = cache.PrefetchDiscovered(state.programs[operation.key], call)
-	}
-	var result evaluation.Result
 	if state.keyFailure != nil {
-		result = evaluation.ConvertFailure(state.keyFailure)
-	} else {
+		return state.buildEvaluation(operation.key, evaluation.ConvertFailure(state.keyFailure)), nil
+	}
+	result := evaluation.Run(state.programs, operation.key, &call, state.records, cache)
+	if cache.Err == nil && call.HasReadTime && selection.At != nil && selection.Time.IsZero() {
+		changedAt, err := c.findLastChangeTime(ctx, Query{Collection: selection.Collection, Via: selection.Via}, state.position)
+		if err != nil {
+			return nil, err
+		}
+		call.TimestampNs = changedAt.UnixNano()
 		result = evaluation.Run(state.programs, operation.key, &call, state.records, cache)
 	}
 	if cache.Err != nil {
 		return nil, cache.Err
 	}
-	if call.HasReadTime && selection.At != nil && selection.Time.IsZero() {
-		return nil, newInvalidQueryError(errors.New("the call reads ctx.time, so an evaluation at a position also needs a time"))
-	}
 	return state.buildEvaluation(operation.key, result), nil
+}
+
+// findLastChangeTime returns the block time of the last change at or before position. It reads the feed backwards, in growing ranges.
+func (c *Client) findLastChangeTime(ctx context.Context, selection Query, position uint64) (changedAt time.Time, _ error) {
+	const growthFactor = 8
+	var earliest uint64
+	for length := uint64(1); changedAt.IsZero() && position > earliest; length *= growthFactor {
+		after := position - min(length, position-earliest)
+		selection.At = new(position)
+		for change, err := range c.Watch(ctx, selection, "", after) {
+			if pruned, isPruned := errors.AsType[*PrunedError](err); isPruned && pruned.EarliestPosition > earliest {
+				earliest, after = pruned.EarliestPosition, position
+			} else if getQueryReason(err) == ReasonUnauthorized {
+				earliest = position
+			} else if err != nil {
+				return changedAt, err
+			} else {
+				changedAt = change.Time
+			}
+		}
+		position = after
+	}
+	if changedAt.IsZero() {
+		return changedAt, newInvalidQueryError(errors.New("the call reads ctx.time, and this profile can read no change up to the position, so the evaluation also needs a time"))
+	}
+	return changedAt, nil
 }
 
 func (s *evaluationState) buildEvaluation(contractName string, result evaluation.Result) *Evaluation {

@@ -56,9 +56,8 @@ type evaluationState struct {
 	version             *wire.ContractVersion
 	programs            map[string]*script.Program
 	// keyFailure is the error of the key function. Without it, records is aligned with the declared keys.
-	keyFailure  *script.Error
-	records     []evaluation.Record
-	hasPrefixes bool
+	keyFailure *script.Error
+	records    []evaluation.Record
 	// hasOwnRecords is set if position is that of a read. lastWritePosition is the highest one of those records.
 	hasOwnRecords     bool
 	lastWritePosition uint64
@@ -143,6 +142,9 @@ func (r *evaluationReader) listInstalledVersions(snapshot *Snapshot) (map[string
 	if versions[r.contractName] == nil {
 		return nil, fmt.Errorf("%w %q: it is not installed at %s:%d", ErrUnknownContract, r.contractName, r.source.Name, snapshot.Position)
 	}
+	if isRetirement(versions[r.contractName]) {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, r.source.buildRetiredError(r.contractName, versions[r.contractName]))
+	}
 	return versions, nil
 }
 
@@ -181,7 +183,7 @@ func (r *evaluationReader) loadPrograms(ctx context.Context, position uint64, ve
 func (r *evaluationReader) readRecords(ctx context.Context, program *script.Program, at *uint64) (*evaluationState, error) {
 	call := r.call
 	keys, failure := program.DeclareKeys(&call, &script.Budget{Steps: script.MaxSteps})
-	state := &evaluationState{keyFailure: failure, hasPrefixes: failure == nil && call.HasPrefixes, records: make([]evaluation.Record, len(keys)), dependencyPositions: map[string]uint64{}}
+	state := &evaluationState{keyFailure: failure, records: make([]evaluation.Record, len(keys)), dependencyPositions: map[string]uint64{}}
 	recordsByCollection := map[string][]*evaluation.Record{}
 	for index, key := range keys {
 		if state.records[index].Key = key; key.Channel == "" {

@@ -74,6 +74,7 @@ const (
 	// ReasonBlockStepsExhausted means that a call needed more steps than its last submission had.
 	ReasonBlockStepsExhausted Reason = "block_steps_exhausted"
 	// ReasonKeysNotDiscovered means that the last attempt of a call lacked a key under one of its permitted prefixes.
+	// In a receipt, no attempt could have listed its keys, and the message says why.
 	ReasonKeysNotDiscovered Reason = "keys_not_discovered"
 	// ReasonDependencyPending means a read of a new collection before all members have updated their nodes.
 	ReasonDependencyPending Reason = "dependency_pending"

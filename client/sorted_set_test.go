@@ -48,7 +48,11 @@ func (s warehouseScenario) buildReceipt(index int) Operation {
 
 // submitConcurrently returns the receipts in the order of their positions. It requires at most 1.2 attempts for each.
 func submitConcurrently(l *simulatedLedger, buildCall func(index int) Operation) []*Receipt {
-	const clientCount, callsPerClient = 16, 4
+	return submitRounds(l, 4, buildCall)
+}
+
+func submitRounds(l *simulatedLedger, callsPerClient int, buildCall func(index int) Operation) []*Receipt {
+	const clientCount = 16
 	var group sync.WaitGroup
 	receipts := make([]*Receipt, clientCount*callsPerClient)
 	for first := range clientCount {
@@ -126,6 +130,69 @@ func TestSixteenClientsAddToOneSortedSet(t *testing.T) {
 		evaluated := require.Value(c.Evaluate(t.Context(), EvaluationQuery{Collection: "a"}, Call("stock", "allocate", map[string]any{"order": "1", "product": "flu", "doses": lotCount + 1})))
 		if roundTripCount := time.Since(startedAt) / roundTrip; evaluated.Message != "the stock is 1 doses short" || roundTripCount > 30 {
 			t.Errorf("the evaluation returned %q after the time of %d round trips", evaluated.Message, roundTripCount)
+		}
+	})
+}
+
+func TestSixteenClientsReceiveAndAllocate(t *testing.T) {
+	require.SkipIfShort(t)
+	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
+		s := warehouseScenario{lotCount: 300, lotDoses: 10}
+		s.installWarehouse(l)
+		submitRounds(l, 8, func(index int) Operation {
+			if (index+index/16)%2 == 0 {
+				// The orders take 64 lots. One new lot precedes those, and makes every concurrent order miss.
+				days := 70 + rand.New(rand.NewPCG(4, uint64(index))).IntN(s.lotCount)
+				if index == 32 {
+					days = 1
+				}
+				expiry := time.Now().AddDate(0, 0, days).UTC().Format(time.DateOnly)
+				return Call("stock", "receive", map[string]any{"product": "flu", "lot": fmt.Sprint("new", index), "expiry": expiry, "doses": s.lotDoses})
+			}
+			return Call("stock", "allocate", map[string]any{"order": fmt.Sprint(index), "product": "flu", "doses": 10})
+		})
+	})
+}
+
+// Each client has assumed that no lot is recalled, and the recalls then cover more lots than its spare keys.
+func TestAllocationLearnsOfManyRecalls(t *testing.T) {
+	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
+		warehouseScenario{lotCount: 400, lotDoses: 10}.installWarehouse(l)
+		c := l.openClient()
+		allocate := func(order int) *Receipt {
+			return require.Value(c.Submit(t.Context(), newStockCall("allocate", map[string]any{"order": fmt.Sprint(order), "product": "flu", "doses": 10})))
+		}
+		allocate(0)
+		recalls := Transaction{Collection: "a"}
+		for lot := 1; lot <= 200; lot++ {
+			recalls.Operations = append(recalls.Operations, Put(fmt.Sprint("recall/", lot), nil))
+		}
+		for operations := range slices.Chunk(recalls.Operations, 100) {
+			l.requireApplied(c, Transaction{Collection: "a", Operations: operations})
+		}
+		for order, expected := range []string{`{"201":10} 1`, `{"202":10} 0`, `{"203":10} 0`} {
+			if receipt := allocate(1 + order); fmt.Sprintf("%s %d", receipt.Values[0].Data, receipt.MissCount) != expected {
+				t.Errorf("order %d took %s after %d misses, expected %s", 1+order, receipt.Values[0].Data, receipt.MissCount, expected)
+			}
+		}
+		if repeated := allocate(0); repeated.Message != "the order is already allocated" || repeated.MissCount > 0 {
+			t.Errorf("a repeated order has the message %q after %d misses", repeated.Message, repeated.MissCount)
+		}
+	})
+}
+
+func TestRepeatedAllocationReadsInOneRound(t *testing.T) {
+	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
+		warehouseScenario{lotCount: 400, lotDoses: 10}.installWarehouse(l)
+		c := l.openClient()
+		var previous uint64
+		for order := range 12 {
+			receipt := require.Value(c.Submit(t.Context(), newStockCall("allocate", map[string]any{"order": fmt.Sprint(order), "product": "flu", "doses": 40})))
+			// Each query takes a position, and a round has one for each shard.
+			if queryCount := receipt.ID.Position - previous - 1; order > 0 && (queryCount > ledgerShardCount || receipt.MissCount > 0) {
+				t.Errorf("order %d took %d queries and %d misses, expected at most %d and none", order, queryCount, receipt.MissCount, ledgerShardCount)
+			}
+			previous = receipt.ID.Position
 		}
 	})
 }

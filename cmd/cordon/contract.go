@@ -110,6 +110,6 @@ func newContractCallCommand() *cobra.Command {
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "run the function here, on verified records, and show its writes without changing anything")
 	flags.StringVar(&options.Via, "via", "", "with --dry-run, read through `collection`, which depends on COLLECTION, so that no partner is needed")
 	flags.StringVar(&options.At, "at", "", "with --dry-run, use the records and the contract as of `position`, or of a transaction ID")
-	flags.StringVar(&options.Time, "time", "", "with --dry-run, the `timestamp` of ctx.time, such as 2030-01-31T12:00:00Z (default: now)")
+	flags.StringVar(&options.Time, "time", "", "with --dry-run, the `timestamp` of ctx.time, such as 2030-01-31T12:00:00Z (default: now, or that of --at)")
 	return command
 }

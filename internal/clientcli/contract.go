@@ -103,6 +103,8 @@ func runApproval(
 			_, err = fmt.Fprintf(stdout, "approved %s at %s; waiting for %s\n", name, approval.Receipt.ID, strings.Join(approval.WaitingFor, ", "))
 		case approval.Contract.Version == 0:
 			_, err = fmt.Fprintf(stdout, "withdrew the approval of %s at %s\n", name, approval.Receipt.ID)
+		case approval.Contract.IsRetired:
+			_, err = fmt.Fprintf(stdout, "%s is retired since %s:%d\n", name, collection, approval.Contract.Position)
 		default:
 			_, err = fmt.Fprintf(stdout, "version %d of %s is installed since %s:%d\n", approval.Contract.Version, name, collection, approval.Contract.Position)
 		}
@@ -149,7 +151,7 @@ func ListContracts(ctx context.Context, stdout io.Writer, options Options, colle
 		fmt.Fprintln(table, "NAME\tVERSION\tSHA-256\tSTATE")
 		for _, listed := range contracts {
 			if listed.Version > 0 {
-				fmt.Fprintf(table, "%s\t%d\t%s\tinstalled at position %d\n", listed.Name, listed.Version, listed.Digest, listed.Position)
+				fmt.Fprintf(table, "%s\t%d\t%s\t%s at position %d\n", listed.Name, listed.Version, listed.Digest, describeInstallation(&listed), listed.Position)
 			}
 			for _, proposal := range listed.Proposals {
 				fmt.Fprintf(table, "%s\t-\t%s\twaiting for %s\n", listed.Name, proposal.Digest, strings.Join(proposal.WaitingFor, ", "))
@@ -186,10 +188,17 @@ func ShowContract(ctx context.Context, stdout, stderr io.Writer, options Options
 	})
 }
 
+func describeInstallation(installed *client.Contract) string {
+	if installed.IsRetired {
+		return "retired"
+	}
+	return "installed"
+}
+
 func printContractState(output io.Writer, shown *client.Contract, sourceDigest string) {
 	if shown.Version > 0 {
-		fmt.Fprintf(output, "version %d, %s, installed at position %d on %s\nfunctions: %s\nprotected prefixes: %q\n", shown.Version, shown.Digest,
-			shown.Position, shown.InstalledAt.Format(time.RFC3339), strings.Join(shown.Functions, ", "), shown.ProtectedPrefixes)
+		fmt.Fprintf(output, "version %d, %s, %s at position %d on %s\nfunctions: %s\nprotected prefixes: %q\n", shown.Version, shown.Digest,
+			describeInstallation(shown), shown.Position, shown.InstalledAt.Format(time.RFC3339), strings.Join(shown.Functions, ", "), shown.ProtectedPrefixes)
 	}
 	if len(shown.PurgeablePrefixes) > 0 {
 		fmt.Fprintf(output, "purgeable prefixes: %q\n", shown.PurgeablePrefixes)

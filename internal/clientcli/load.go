@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/client/bulk"
@@ -66,7 +67,7 @@ func Load(ctx context.Context, stdout, stderr io.Writer, options Options, collec
 // explainTransferError gives the error of a command with several transactions the exit code of the one that failed.
 func explainTransferError(err error, idempotencyKey string) error {
 	if refusal, isRefused := errors.AsType[*client.RefusedError](err); isRefused {
-		return &OutcomeError{ExitRefused, fmt.Sprintf("%s\n%s", formatText(err.Error()), clientjson.ExplainReason(refusal.Receipt.Reason))}
+		return &OutcomeError{ExitRefused, strings.TrimSuffix(formatText(err.Error())+"\n"+clientjson.ExplainReason(refusal.Receipt.Reason), "\n")}
 	}
 	advice := fmt.Sprintf("To complete it without applying anything twice, repeat the command with --idempotency-key %q", idempotencyKey)
 	if unknown, isUnknown := errors.AsType[*client.UnknownError](err); isUnknown {

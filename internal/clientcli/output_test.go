@@ -11,6 +11,13 @@ import (
 	"pinegate.example/cordon/internal/require"
 )
 
+func TestRefusedTransferPrintsNoEmptyLine(t *testing.T) {
+	refusal := &client.RefusedError{Receipt: &client.Receipt{Reason: client.ReasonKeyProtected}}
+	if text := explainTransferError(refusal, "key").Error(); strings.HasSuffix(text, "\n") || !strings.Contains(text, "key_protected") {
+		t.Errorf("the error is %q, expected one line with its reason", text)
+	}
+}
+
 func TestCallResultIsPrintedAsJSON(t *testing.T) {
 	operations := require.Value(ParseOperations(strings.Fields("put a 1 , transfer a 1 b , call c f 1 , get q , call c f 2")))
 	receipt := &client.Receipt{}

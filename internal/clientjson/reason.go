@@ -29,7 +29,7 @@ var explanations = map[client.Reason]string{
 	client.ReasonReplayed:             "the orderers returned only replies to repeated copies, which have no data; try again",
 	client.ReasonDependencyPending:    "it reads a new collection, for which a member has not updated its nodes yet; try again later",
 	client.ReasonBlockStepsExhausted:  "its calls needed more steps than they had got when the time ran out; try again with a longer timeout, or split it",
-	client.ReasonKeysNotDiscovered:    "a call needed a key that the client had not found beforehand; check it with --dry-run, or let its discovery function return more spare keys",
+	client.ReasonKeysNotDiscovered:    "concurrent calls kept changing the keys that a call needs; try again, or let a discovery function return more spare keys",
 	client.ReasonNoReply:              "no receipt arrived in time; check the nodes, or raise the timeout",
 	client.ReasonExpired:              "it expired before it was ordered; check the clocks of this machine and of the orderers",
 	client.ReasonUnauthorized:         "the profile's credential is expired, revoked, read-only or out of scope; ask the company for another",

@@ -150,6 +150,12 @@ func (e *execution) executeCall(call *wire.Call, result *wire.Result) *wire.Resu
 		Function: call.Function, Arguments: call.Arguments,
 		Caller: script.Caller{Company: e.Registry.directory.FindCompany(ledger.CompanyID(e.Caller.Company)).Name, Client: e.Caller.ClientName, Roles: e.CallerRoles},
 	}, references, script.MaxSteps, result)
+	if failure != nil && failure.Kind == script.KindKeyNotListed && e.discovery != nil && e.discovery.Failure != 0 {
+		return buildRefusal(wire.Reason_REASON_KEYS_NOT_DISCOVERED, DescribeDiscoveryFailure(e.discovery.Failure))
+	}
+	if failure != nil && e.Rules.RecommendsDryRuns {
+		failure.StableMessage = failure.RecommendDryRun()
+	}
 	if failure != nil {
 		return e.convertFailure(failure, wire.Reason_REASON_CONTRACT_FAILED)
 	}

@@ -43,6 +43,25 @@ type discovery struct {
 	staticKeys []Key
 	// indexes holds the index in Keys of each listed key.
 	indexes map[recordID]uint16
+	DiscoveryOptions
+}
+
+// DiscoveryOptions are the fields of wire.DiscoveredKeys besides its lists.
+type DiscoveryOptions struct {
+	Failure      wire.DiscoveryFailure
+	HasSpareKeys bool
+}
+
+// HasSpareKeys reports whether the client of t has listed keys that its calls may not use.
+func (t *Transaction) HasSpareKeys() bool { return t.discovery != nil && t.discovery.HasSpareKeys }
+
+// DescribeDiscoveryFailure returns the message of a refusal for failure.
+func DescribeDiscoveryFailure(failure wire.DiscoveryFailure) string {
+	if failure == wire.DiscoveryFailure_DISCOVERY_FAILURE_UNPREDICTABLE_KEY {
+		return "the client cannot predict a key that depends on ctx.position or ctx.time_ns; derive it from an argument or a counter"
+	}
+	return fmt.Sprintf("the client found that the calls use more than %d keys, or too many bytes of keys or records; split the work among several transactions",
+		ledger.MaxKeysPerTransaction)
 }
 
 // HasDiscoveredKeys reports whether t lists keys beyond its static form.
@@ -58,10 +77,15 @@ func (t *Transaction) getStaticKeys() []Key {
 
 // AddDiscoveredKeys returns the transaction that has t as its static form, and lists keys.
 func (t *Transaction) AddDiscoveredKeys(keys []DiscoveredKey) (*Transaction, error) {
-	if len(keys) == 0 {
+	return t.AddDiscovery(keys, DiscoveryOptions{})
+}
+
+// AddDiscovery is AddDiscoveredKeys with options.
+func (t *Transaction) AddDiscovery(keys []DiscoveredKey, options DiscoveryOptions) (*Transaction, error) {
+	if len(keys) == 0 && options.Failure == 0 {
 		return t, nil
 	}
-	list := &wire.DiscoveredKeys{}
+	list := &wire.DiscoveredKeys{Failure: options.Failure, HasSpareKeys: options.HasSpareKeys}
 	for _, key := range keys {
 		name := []byte(key.Name)
 		prefixIndex := slices.IndexFunc(t.Keys, func(prefix Key) bool {
@@ -90,8 +114,8 @@ func cutDiscoveredKeys(encoded []byte) (static []byte, _ *wire.DiscoveredKeys) {
 		_, _, tagBytes := protowire.ConsumeTag(rest)
 		operation, _ := protowire.ConsumeBytes(rest[tagBytes:])
 		list := &wire.DiscoveredKeys{}
-		if wire.ExceedsFieldLimit(list, operation, 3*ledger.MaxKeysPerTransaction) || list.UnmarshalVTUnsafe(operation) != nil ||
-			len(list.ProtoReflect().GetUnknown()) > 0 || len(list.Suffixes) == 0 {
+		if wire.ExceedsFieldLimit(list, operation, 3*ledger.MaxKeysPerTransaction+2) || list.UnmarshalVTUnsafe(operation) != nil ||
+			len(list.ProtoReflect().GetUnknown()) > 0 || len(list.Suffixes) == 0 && list.Failure == 0 {
 			break
 		}
 		return encoded[:len(encoded)-len(rest)], list
@@ -131,6 +155,7 @@ func parseWithDiscoveredKeys(encoded []byte, unknownOperation error) (*Transacti
 func (t *Transaction) declareDiscoveredKeys(list *wire.DiscoveredKeys) error {
 	static, referenceCount, keyBytes := slices.Clone(t.Keys), len(t.references), 0
 	t.discovery = &discovery{staticKeys: static, indexes: make(map[recordID]uint16, len(list.Suffixes))}
+	t.discovery.DiscoveryOptions = DiscoveryOptions{list.Failure, list.HasSpareKeys}
 	t.keyIndexes, t.Keys = newKeyTable(len(static)+len(list.Suffixes)), make([]Key, 0, len(static)+len(list.Suffixes))
 	for index := range static {
 		t.assignKeyIndex(&static[index])

@@ -40,6 +40,11 @@ func TestResultsHaveLibraryTextOnlyInFormat1(t *testing.T) {
 	}
 }
 
+func TestInterpreterErrorRecommendsADryRunFromFormat5(t *testing.T) {
+	requirePrefix(t, describeFailure(t, "return [1][1]", ledger.Format4), "c.star:3:13: in run: invalid operand, index or call; cordon contract test shows")
+	requirePrefix(t, describeFailure(t, "return [1][1]", ledger.Format5), "c.star:3:13: in run: invalid operand, index or call; cordon contract call --dry-run shows")
+}
+
 func TestDecimalsAreRoundedOnlyInFormat1(t *testing.T) {
 	const inexact = "json.decode('12345678901234567.89')"
 	requirePrefix(t, describeFailure(t, inexact, ledger.Format2), "c.star:3:14: in run: json.decode: a float cannot hold")

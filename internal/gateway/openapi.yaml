@@ -383,7 +383,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: function, in: query, required: true, schema: {type: string}}
         - $ref: "#/components/parameters/at"
-        - {name: time, in: query, description: "The call's ctx.time. It defaults to now, but with at a call that reads it needs it.", schema: {type: string, format: date-time}}
+        - {name: time, in: query, description: "The call's ctx.time. It defaults to now or, with at, to the time of the last change up to that position.", schema: {type: string, format: date-time}}
         - $ref: "#/components/parameters/via"
         - $ref: "#/components/parameters/allowStale"
       requestBody:
@@ -737,6 +737,7 @@ components:
         functions: {$ref: "#/components/schemas/Names"}
         protected_prefixes: {$ref: "#/components/schemas/Names"}
         purgeable_prefixes: {$ref: "#/components/schemas/Names"}
+        retired: {type: boolean}
         proposals: {type: array, items: {$ref: "#/components/schemas/Proposal"}}
         source: {type: string}
         source_digest: {type: string}

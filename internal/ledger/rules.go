@@ -207,6 +207,8 @@ type Rules struct {
 	HasReverseScans bool
 	// HasDiscoveredKeys: a contract can permit prefixes, and a transaction can list keys under them.
 	HasDiscoveredKeys bool
+	// RecommendsDryRuns: the message for an error of the interpreter names the dry run.
+	RecommendsDryRuns bool
 	// QueriesContracts: a get can read the manifest and the sources of the contracts, also those of a dependency.
 	QueriesContracts bool
 	// HasScanRanges: a scan can name an end, and ask for keys that divide its remainder into pages.

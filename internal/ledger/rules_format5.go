@@ -21,6 +21,7 @@ func buildFormat5Rules() Rules {
 	// Contracts.
 	rules.HasScanRanges = true
 	rules.HasDiscoveredKeys = true
+	rules.RecommendsDryRuns = true
 	rules.QueriesContracts = true
 	rules.SendsOnlyFromMajority = true
 

@@ -173,6 +173,11 @@ func (o *Opened) CanReadAllKeys(collection ledger.CollectionID) bool {
 	return o.credential.coversPrefix(collection, nil, false)
 }
 
+// CanWriteKey reports whether i has a credential for collection whose prefixes permit writing key.
+func (i *Identity) CanWriteKey(collection *ledger.Collection, key []byte) bool {
+	return slices.ContainsFunc(i.credentials, func(c *credential) bool { return c.coversCollection(collection) && c.coversPrefix(0, key, true) })
+}
+
 // CanReadAllKeys reports whether i has a credential for collection without a limit to prefixes there.
 func (i *Identity) CanReadAllKeys(collection *ledger.Collection) bool {
 	return slices.ContainsFunc(i.credentials, func(c *credential) bool { return c.coversCollection(collection) && c.coversPrefix(0, nil, false) })

@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// DiscoveryFailure is why a client cannot list the keys of a transaction in any attempt.
+type DiscoveryFailure int32
+
+const (
+	DiscoveryFailure_DISCOVERY_FAILURE_UNSPECIFIED DiscoveryFailure = 0
+	// The keys or their records exceed a limit of the transaction.
+	DiscoveryFailure_DISCOVERY_FAILURE_LIMIT_EXCEEDED DiscoveryFailure = 1
+	// A key depends on the position or the exact time of the execution.
+	DiscoveryFailure_DISCOVERY_FAILURE_UNPREDICTABLE_KEY DiscoveryFailure = 2
+)
+
+// Enum value maps for DiscoveryFailure.
+var (
+	DiscoveryFailure_name = map[int32]string{
+		0: "DISCOVERY_FAILURE_UNSPECIFIED",
+		1: "DISCOVERY_FAILURE_LIMIT_EXCEEDED",
+		2: "DISCOVERY_FAILURE_UNPREDICTABLE_KEY",
+	}
+	DiscoveryFailure_value = map[string]int32{
+		"DISCOVERY_FAILURE_UNSPECIFIED":       0,
+		"DISCOVERY_FAILURE_LIMIT_EXCEEDED":    1,
+		"DISCOVERY_FAILURE_UNPREDICTABLE_KEY": 2,
+	}
+)
+
+func (x DiscoveryFailure) Enum() *DiscoveryFailure {
+	p := new(DiscoveryFailure)
+	*p = x
+	return p
+}
+
+func (x DiscoveryFailure) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DiscoveryFailure) Descriptor() protoreflect.EnumDescriptor {
+	return file_cordon_v1_transaction_proto_enumTypes[0].Descriptor()
+}
+
+func (DiscoveryFailure) Type() protoreflect.EnumType {
+	return &file_cordon_v1_transaction_proto_enumTypes[0]
+}
+
+func (x DiscoveryFailure) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DiscoveryFailure.Descriptor instead.
+func (DiscoveryFailure) EnumDescriptor() ([]byte, []int) {
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{0}
+}
+
 // Condition is what a Require operation checks.
 type Condition int32
 
@@ -61,11 +113,11 @@ func (x Condition) String() string {
 }
 
 func (Condition) Descriptor() protoreflect.EnumDescriptor {
-	return file_cordon_v1_transaction_proto_enumTypes[0].Descriptor()
+	return file_cordon_v1_transaction_proto_enumTypes[1].Descriptor()
 }
 
 func (Condition) Type() protoreflect.EnumType {
-	return &file_cordon_v1_transaction_proto_enumTypes[0]
+	return &file_cordon_v1_transaction_proto_enumTypes[1]
 }
 
 func (x Condition) Number() protoreflect.EnumNumber {
@@ -74,7 +126,7 @@ func (x Condition) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Condition.Descriptor instead.
 func (Condition) EnumDescriptor() ([]byte, []int) {
-	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{0}
+	return file_cordon_v1_transaction_proto_rawDescGZIP(), []int{1}
 }
 
 // CertifiedRequest is the plaintext of a submission.
@@ -643,6 +695,10 @@ type DiscoveredKeys struct {
 	PrefixIndexes []uint32 `protobuf:"varint,20,rep,packed,name=prefix_indexes,json=prefixIndexes,proto3" json:"prefix_indexes,omitempty"`
 	Suffixes      [][]byte `protobuf:"bytes,21,rep,name=suffixes,proto3" json:"suffixes,omitempty"`
 	Written       []bool   `protobuf:"varint,22,rep,packed,name=written,proto3" json:"written,omitempty"`
+	// If set, the use of a key that is not listed is a final refusal. The lists may then be empty.
+	Failure DiscoveryFailure `protobuf:"varint,23,opt,name=failure,proto3,enum=cordon.v1.DiscoveryFailure" json:"failure,omitempty"`
+	// If set, records above the limit of loaded bytes give REASON_KEYS_NOT_DISCOVERED instead of a final refusal.
+	HasSpareKeys  bool `protobuf:"varint,24,opt,name=has_spare_keys,json=hasSpareKeys,proto3" json:"has_spare_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -696,6 +752,20 @@ func (x *DiscoveredKeys) GetWritten() []bool {
 		return x.Written
 	}
 	return nil
+}
+
+func (x *DiscoveredKeys) GetFailure() DiscoveryFailure {
+	if x != nil {
+		return x.Failure
+	}
+	return DiscoveryFailure_DISCOVERY_FAILURE_UNSPECIFIED
+}
+
+func (x *DiscoveredKeys) GetHasSpareKeys() bool {
+	if x != nil {
+		return x.HasSpareKeys
+	}
+	return false
 }
 
 // Get returns a record.
@@ -1289,11 +1359,13 @@ const file_cordon_v1_transaction_proto_rawDesc = "" +
 	"\arequire\x18\x06 \x01(\v2\x12.cordon.v1.RequireH\x00R\arequire\x12%\n" +
 	"\x04copy\x18\a \x01(\v2\x0f.cordon.v1.CopyH\x00R\x04copy\x12%\n" +
 	"\x04call\x18\b \x01(\v2\x0f.cordon.v1.CallH\x00R\x04callB\x06\n" +
-	"\x04kindJ\x04\b\x14\x10\x17\"m\n" +
+	"\x04kindJ\x04\b\x14\x10\x19\"\xca\x01\n" +
 	"\x0eDiscoveredKeys\x12%\n" +
 	"\x0eprefix_indexes\x18\x14 \x03(\rR\rprefixIndexes\x12\x1a\n" +
 	"\bsuffixes\x18\x15 \x03(\fR\bsuffixes\x12\x18\n" +
-	"\awritten\x18\x16 \x03(\bR\awritten\"7\n" +
+	"\awritten\x18\x16 \x03(\bR\awritten\x125\n" +
+	"\afailure\x18\x17 \x01(\x0e2\x1b.cordon.v1.DiscoveryFailureR\afailure\x12$\n" +
+	"\x0ehas_spare_keys\x18\x18 \x01(\bR\fhasSpareKeys\"7\n" +
 	"\x03Get\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\x06R\n" +
@@ -1337,7 +1409,11 @@ const file_cordon_v1_transaction_proto_rawDesc = "" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12!\n" +
-	"\fdata_omitted\x18\x04 \x01(\bR\vdataOmitted*\x87\x01\n" +
+	"\fdata_omitted\x18\x04 \x01(\bR\vdataOmitted*\x84\x01\n" +
+	"\x10DiscoveryFailure\x12!\n" +
+	"\x1dDISCOVERY_FAILURE_UNSPECIFIED\x10\x00\x12$\n" +
+	" DISCOVERY_FAILURE_LIMIT_EXCEEDED\x10\x01\x12'\n" +
+	"#DISCOVERY_FAILURE_UNPREDICTABLE_KEY\x10\x02*\x87\x01\n" +
 	"\tCondition\x12\x19\n" +
 	"\x15CONDITION_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10CONDITION_EXISTS\x10\x01\x12\x14\n" +
@@ -1357,52 +1433,54 @@ func file_cordon_v1_transaction_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_transaction_proto_rawDescData
 }
 
-var file_cordon_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_cordon_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_cordon_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_cordon_v1_transaction_proto_goTypes = []any{
-	(Condition)(0),           // 0: cordon.v1.Condition
-	(*CertifiedRequest)(nil), // 1: cordon.v1.CertifiedRequest
-	(*Certification)(nil),    // 2: cordon.v1.Certification
-	(*Request)(nil),          // 3: cordon.v1.Request
-	(*Transaction)(nil),      // 4: cordon.v1.Transaction
-	(*KeyClaim)(nil),         // 5: cordon.v1.KeyClaim
-	(*Operation)(nil),        // 6: cordon.v1.Operation
-	(*DiscoveredKeys)(nil),   // 7: cordon.v1.DiscoveredKeys
-	(*Get)(nil),              // 8: cordon.v1.Get
-	(*Put)(nil),              // 9: cordon.v1.Put
-	(*Delete)(nil),           // 10: cordon.v1.Delete
-	(*Purge)(nil),            // 11: cordon.v1.Purge
-	(*Add)(nil),              // 12: cordon.v1.Add
-	(*Transfer)(nil),         // 13: cordon.v1.Transfer
-	(*Require)(nil),          // 14: cordon.v1.Require
-	(*Copy)(nil),             // 15: cordon.v1.Copy
-	(*Value)(nil),            // 16: cordon.v1.Value
-	(*Approval)(nil),         // 17: cordon.v1.Approval
-	(*Inspection)(nil),       // 18: cordon.v1.Inspection
-	(*SignedRevocation)(nil), // 19: cordon.v1.SignedRevocation
-	(*Query)(nil),            // 20: cordon.v1.Query
-	(*Call)(nil),             // 21: cordon.v1.Call
+	(DiscoveryFailure)(0),    // 0: cordon.v1.DiscoveryFailure
+	(Condition)(0),           // 1: cordon.v1.Condition
+	(*CertifiedRequest)(nil), // 2: cordon.v1.CertifiedRequest
+	(*Certification)(nil),    // 3: cordon.v1.Certification
+	(*Request)(nil),          // 4: cordon.v1.Request
+	(*Transaction)(nil),      // 5: cordon.v1.Transaction
+	(*KeyClaim)(nil),         // 6: cordon.v1.KeyClaim
+	(*Operation)(nil),        // 7: cordon.v1.Operation
+	(*DiscoveredKeys)(nil),   // 8: cordon.v1.DiscoveredKeys
+	(*Get)(nil),              // 9: cordon.v1.Get
+	(*Put)(nil),              // 10: cordon.v1.Put
+	(*Delete)(nil),           // 11: cordon.v1.Delete
+	(*Purge)(nil),            // 12: cordon.v1.Purge
+	(*Add)(nil),              // 13: cordon.v1.Add
+	(*Transfer)(nil),         // 14: cordon.v1.Transfer
+	(*Require)(nil),          // 15: cordon.v1.Require
+	(*Copy)(nil),             // 16: cordon.v1.Copy
+	(*Value)(nil),            // 17: cordon.v1.Value
+	(*Approval)(nil),         // 18: cordon.v1.Approval
+	(*Inspection)(nil),       // 19: cordon.v1.Inspection
+	(*SignedRevocation)(nil), // 20: cordon.v1.SignedRevocation
+	(*Query)(nil),            // 21: cordon.v1.Query
+	(*Call)(nil),             // 22: cordon.v1.Call
 }
 var file_cordon_v1_transaction_proto_depIdxs = []int32{
-	6,  // 0: cordon.v1.Transaction.operations:type_name -> cordon.v1.Operation
-	17, // 1: cordon.v1.Transaction.approval:type_name -> cordon.v1.Approval
-	18, // 2: cordon.v1.Transaction.inspection:type_name -> cordon.v1.Inspection
-	19, // 3: cordon.v1.Transaction.revocation:type_name -> cordon.v1.SignedRevocation
-	20, // 4: cordon.v1.Transaction.query:type_name -> cordon.v1.Query
-	8,  // 5: cordon.v1.Operation.get:type_name -> cordon.v1.Get
-	9,  // 6: cordon.v1.Operation.put:type_name -> cordon.v1.Put
-	10, // 7: cordon.v1.Operation.delete:type_name -> cordon.v1.Delete
-	12, // 8: cordon.v1.Operation.add:type_name -> cordon.v1.Add
-	13, // 9: cordon.v1.Operation.transfer:type_name -> cordon.v1.Transfer
-	14, // 10: cordon.v1.Operation.require:type_name -> cordon.v1.Require
-	15, // 11: cordon.v1.Operation.copy:type_name -> cordon.v1.Copy
-	21, // 12: cordon.v1.Operation.call:type_name -> cordon.v1.Call
-	0,  // 13: cordon.v1.Require.condition:type_name -> cordon.v1.Condition
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 0: cordon.v1.Transaction.operations:type_name -> cordon.v1.Operation
+	18, // 1: cordon.v1.Transaction.approval:type_name -> cordon.v1.Approval
+	19, // 2: cordon.v1.Transaction.inspection:type_name -> cordon.v1.Inspection
+	20, // 3: cordon.v1.Transaction.revocation:type_name -> cordon.v1.SignedRevocation
+	21, // 4: cordon.v1.Transaction.query:type_name -> cordon.v1.Query
+	9,  // 5: cordon.v1.Operation.get:type_name -> cordon.v1.Get
+	10, // 6: cordon.v1.Operation.put:type_name -> cordon.v1.Put
+	11, // 7: cordon.v1.Operation.delete:type_name -> cordon.v1.Delete
+	13, // 8: cordon.v1.Operation.add:type_name -> cordon.v1.Add
+	14, // 9: cordon.v1.Operation.transfer:type_name -> cordon.v1.Transfer
+	15, // 10: cordon.v1.Operation.require:type_name -> cordon.v1.Require
+	16, // 11: cordon.v1.Operation.copy:type_name -> cordon.v1.Copy
+	22, // 12: cordon.v1.Operation.call:type_name -> cordon.v1.Call
+	0,  // 13: cordon.v1.DiscoveredKeys.failure:type_name -> cordon.v1.DiscoveryFailure
+	1,  // 14: cordon.v1.Require.condition:type_name -> cordon.v1.Condition
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_cordon_v1_transaction_proto_init() }
@@ -1430,7 +1508,7 @@ func file_cordon_v1_transaction_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_transaction_proto_rawDesc), len(file_cordon_v1_transaction_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,

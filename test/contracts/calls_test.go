@@ -123,6 +123,13 @@ func (c consortium) testCommands(t *testing.T) {
 	requireEqual(t, run("b", "show", shared, "stock", "--raw"), source)
 	requireContains(run("b", "install", shared, path), "version 1 of stock is installed")
 	requireContains(run("b", "show", shared, "stock"), "# <U+200B>\n")
+	run("a", "approve", "a", path)
+	requireContains(run("a", "retire", "a", "stock"), "stock is retired since a:")
+	requireContains(run("a", "list", "a"), "retired at position")
+	for _, flags := range [][]string{nil, {"--dry-run"}} {
+		command := harness.StartCommand(t, nil, append([]string{"contract", "call", "a", "stock", "receive", "--dir", c.Directory, "--as", "a"}, flags...)...)
+		requireContains(fmt.Sprint(command.WaitForExit(), command.GetStandardError()), `contract "stock" is retired since a:`)
+	}
 	requireContains(run("b", "show", shared, "stock", "--json"), `"functions":["move","receive"],"protected_prefixes":["stock/"]`)
 	requireContains(run("b", "list", shared), "installed at position")
 	requireEqual(t, run("a", "call", shared, "stock", "receive", `{"lot": "42", "site": "basel", "doses": 100}`), "100\n")

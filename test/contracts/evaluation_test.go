@@ -28,6 +28,8 @@ def crash_keys(args): return []
 def crash(ctx, args): return [][3]
 def year_keys(args): return []
 def year(ctx, args): return ctx.timestamp[:4]
+instant_keys = year_keys
+def instant(ctx, args): return ctx.time_ns
 def price_keys(args): return [read("price", "a+b"), read("count")]
 def price(ctx, args): return ctx.get_json("price", "a+b") * ctx.get_json("count")
 def count_keys(args): return [read("unit/%%d" %% index) for index in range(args)]
@@ -108,7 +110,12 @@ func (c consortium) testEvaluationResults(t *testing.T) {
 	requireEvaluation(t, evaluator, latest, "count", 700, "v2 2")
 	requireEvaluation(t, evaluator, latest, "crash", nil, "in crash: index 3 out of range")
 	requireEvaluation(t, evaluator, latest, "verify", 7, "contract_failed: units.star:10:45: in verify_keys")
-	requireEvaluation(t, evaluator, past, "year", nil, "also needs a time")
+	// The position after a query is no change, and has the time of the one before it.
+	require.Value(evaluator.GetPosition(newContext(t), shared))
+	changedAt := require.Value(evaluator.GetHistoryPage(newContext(t), client.Query{Collection: shared}, "unit/7")).Items
+	requireEvaluation(t, evaluator, past, "instant", nil, fmt.Sprint("v1 ", changedAt[1].Time.UnixNano()))
+	queried := client.EvaluationQuery{Collection: shared, Via: "a", At: new(require.Value(evaluator.GetPosition(newContext(t), shared)))}
+	requireEvaluation(t, evaluator, queried, "instant", nil, fmt.Sprint("v2 ", changedAt[0].Time.UnixNano()))
 	past.Time = time.Date(2031, 1, 1, 0, 0, 0, 0, time.UTC)
 	requireEvaluation(t, evaluator, past, "year", nil, `v1 "2031"`)
 	requireEvaluation(t, evaluator, client.EvaluationQuery{Collection: shared, At: new(uint64)}, "year", nil, "not installed at a+b:0")
@@ -139,6 +146,14 @@ func (c consortium) testEvaluationRights(t *testing.T) {
 	requireEvaluation(t, harness.OpenClient(t, c.issueProfile(t, "unrelated", "--scope", "b")), via, "year", nil, "unauthorized")
 	// Reading a dependency's records gives no access to its contracts.
 	requireEvaluation(t, harness.OpenClient(t, c.issueProfile(t, "dependent", "--scope", "b:"+shared)), via, "year", nil, "unauthorized")
+	scanner := harness.OpenClient(t, c.issueProfile(t, "scanner", "--scope", shared, "--scope", "b:"+shared, "--read", shared+":unit/7"))
+	requireEvaluation(t, scanner, via, "verify", "7", "[2,2]")
+	requireEvaluation(t, scanner, via, "verify", "600", "unauthorized")
+	if _, err := scanner.GetAt(newContext(t), client.Query{Collection: "b"}, "unit/7"); !strings.Contains(fmt.Sprint(err), "unauthorized") {
+		t.Errorf("a get in the collection without a prefix returned %v, expected a denial", err)
+	}
+	past := client.EvaluationQuery{Collection: shared, At: new(require.Value(scanner.Evaluate(newContext(t), via, client.Call("units", "year", nil))).Position)}
+	requireEvaluation(t, scanner, past, "year", nil, "also needs a time")
 	server := harness.OpenClient(t, c.issueProfile(t, "server", "--serve-users"))
 	limited := require.Value(server.WithUser(client.User{Name: "scanner", Read: []string{"b:none", shared + ":unit/7"}}))
 	requireEvaluation(t, limited, via, "verify", "7", "[2,2]")

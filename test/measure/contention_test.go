@@ -67,7 +67,8 @@ func BenchmarkContention(b *testing.B) {
 			b.Run(name+"/"+workload, func(b *testing.B) {
 				var group sync.WaitGroup
 				var missCount atomic.Int64
-				timeBefore := getProcessorTime(b)
+				timeBefore, positionBefore := getProcessorTime(b), require.Value(f.client.GetPosition(b.Context(), "a"))
+				b.ResetTimer()
 				for _, each := range clients {
 					group.Go(func() {
 						for range b.N {
@@ -83,7 +84,10 @@ func BenchmarkContention(b *testing.B) {
 					})
 				}
 				group.Wait()
+				b.StopTimer()
 				callCount := float64(b.N * callerCount)
+				// Each query, claim and attempt takes a position.
+				b.ReportMetric(float64(require.Value(f.client.GetPosition(b.Context(), "a"))-positionBefore-1)/callCount, "positions/call")
 				if b.ReportMetric(callCount/b.Elapsed().Seconds(), "calls/s"); name == "SDK" {
 					b.ReportMetric(1+float64(missCount.Load())/callCount, "attempts/call")
 					b.ReportMetric((getProcessorTime(b)-timeBefore).Seconds()*1000/callCount, "client-cpu-ms/call")

@@ -18,30 +18,46 @@ const (
 	maxGetKeys, maxConcurrentRequests, maxSmallRecordBytes = 256, 4, 4 << 10
 )
 
+// ErrTooManyBytes is a value of Cache.Err.
+var ErrTooManyBytes = fmt.Errorf("the discovery of the call's keys reads more than %d bytes", maxCachedBytes)
+
 type recordID struct{ collection, name string }
 
+func getRecordID(key script.Key) recordID { return recordID{key.Collection, key.Name} }
+
 // Cache is a script.RecordReader that reads each record from its source once. It is not safe for concurrent use, but the source must be.
+// The source may return the entries of a get in any order.
 type Cache struct {
 	// Err is the first error of the source. A contract's failure after it means nothing.
 	Err error
 	// WideningFactor multiplies the limit of each scan, up to a quarter of a transaction's keys, and the lookahead in sorted sets.
 	WideningFactor int
+	// IsLazy makes a call read only the records whose values it uses, and estimate the sizes of the others.
+	IsLazy bool
+	// Hints may be nil.
+	Hints *Hints
 
 	source      script.RecordReader
 	entries     map[recordID]script.Entry
 	cachedBytes int
 	// isPositioned holds the collections of which the source has answered a get.
 	isPositioned map[string]bool
+	pages        script.PageCache
 }
 
 // NewCache returns an empty cache of source.
 func NewCache(source script.RecordReader) *Cache {
-	return &Cache{WideningFactor: 1, source: source, entries: map[recordID]script.Entry{}, isPositioned: map[string]bool{}}
+	return &Cache{WideningFactor: 1, source: source, entries: map[recordID]script.Entry{}, isPositioned: map[string]bool{}, pages: script.PageCache{}}
 }
 
 // SetRecord makes later gets return entry, as after an earlier operation of the transaction.
 func (c *Cache) SetRecord(collection string, entry script.Entry) {
 	c.entries[recordID{collection, entry.Name}] = entry
+}
+
+func (c *Cache) findRecord(key script.Key) (_ Record, isCached bool) {
+	entry, isCached := c.entries[getRecordID(key)]
+	return Record{Key: key, Data: entry.Data, Exists: entry.Exists}, isCached
 }
 
 // addEntries keeps the entries that it has.
@@ -53,7 +69,7 @@ func (c *Cache) addEntries(collection string, entries []script.Entry, err error)
 		}
 	}
 	if c.Err = cmp.Or(c.Err, err); c.Err == nil && c.cachedBytes > maxCachedBytes {
-		c.Err = fmt.Errorf("the discovery of the call's keys reads more than %d bytes", maxCachedBytes)
+		c.Err = ErrTooManyBytes
 	}
 }
 
@@ -135,62 +151,9 @@ func (c *Cache) LoadRecords(keys []script.Key) []Record {
 	return records
 }
 
-// PrefetchDiscovered runs the discovery function of call, if it has one, and reads the records of its keys.
-func (c *Cache) PrefetchDiscovered(program *script.Program, call script.Call) *script.Error {
-	if !program.HasDiscovery(call.Function) {
-		return nil
-	}
-	keys, failure := program.DiscoverKeys(&call, c)
-	c.LoadRecords(keys)
-	return failure
-}
-
-// PlannedCall is a call of a transaction, with the name and the program of its contract.
-type PlannedCall struct {
-	Contract string
-	Program  *script.Program
-	script.Call
-}
-
-// Discovery is what a transaction should list and declare for one call.
-type Discovery struct {
-	// Keys are distinct. SpareKeys are those that concurrent changes of the call's sorted sets may make it use, the likeliest first.
-	Keys, SpareKeys []script.Key
-	// StepCount is zero unless the call has run.
-	StepCount int
-}
-
-// DiscoverKeys returns the keys of a call. Unless mustRun is set or the contract has sorted sets, a
-// discovery function that succeeds provides them alone. Otherwise the call runs too, and later reads of c see its writes.
-func (c *Cache) DiscoverKeys(planned PlannedCall, mustRun bool) (found Discovery) {
-	program, name, call := planned.Program, planned.Contract, planned.Call
-	static, failure := program.DeclareKeys(&call, &script.Budget{Steps: script.MaxSteps})
-	if failure != nil || !call.HasPrefixes && !mustRun {
-		return found
-	}
-	if call.HasPrefixes && program.HasDiscovery(call.Function) {
-		found.Keys, failure = program.DiscoverKeys(&call, c)
-	}
-	if mustRun || failure != nil || !program.HasDiscovery(call.Function) || program.UsesSortedSets() {
-		records := c.LoadRecords(slices.Concat(static, found.Keys))[:len(static)]
-		r := newRunner(map[string]*script.Program{name: program}, name, &call, records, c)
-		call.Lookahead = &script.SetLookahead{}
-		result := r.runCall(&call)
-		found.Keys, found.StepCount = append(found.Keys, result.DiscoveredKeys...), result.StepCount
-		found.SpareKeys = r.findSpareKeys(call.Lookahead.Sets)
-		for _, record := range result.Changed {
-			if record.Channel == "" {
-				c.SetRecord("", script.Entry{Name: record.Name, Data: record.Data, Exists: record.Exists})
-			}
-		}
-	}
-	found.Keys = mergeKeys(found.Keys)
-	return found
-}
-
 // mergeKeys lists each record that is no message's once, as written if any of its keys is.
-func mergeKeys(keys []script.Key) (merged []script.Key) {
-	indexes := map[recordID]int{}
+func mergeKeys(keys []script.Key) []script.Key {
+	indexes, merged := make(map[recordID]int, len(keys)), make([]script.Key, 0, len(keys))
 	for _, key := range keys {
 		id := recordID{key.Collection, key.Name}
 		if key.Channel != "" {

@@ -20,6 +20,11 @@ type Record struct {
 	Exists bool
 	// IsChanged is set once the call has written or deleted the record, or sent its message.
 	IsChanged bool
+
+	// isDeferred is set while the record has been neither loaded nor changed. isRead is set once the call has read its earlier value.
+	isDeferred, isRead bool
+	// prefixIndex is the index among the static keys of the record itself, or else of its permitted prefix.
+	prefixIndex int
 }
 
 // Result is what executors would do with the call.
@@ -37,7 +42,12 @@ type Result struct {
 	StepCount int
 	// DiscoveredKeys holds the keys under permitted prefixes that the call has used, also if it has failed.
 	DiscoveredKeys []script.Key
+
+	// records holds the static and the discovered records after the call.
+	records []Record
 }
+
+func (r *Result) exceedsKeyLimit() bool { return len(r.records) > ledger.MaxKeysPerTransaction }
 
 // ConvertFailure returns the result of a call that has ended with failure.
 func ConvertFailure(failure *script.Error) Result {
@@ -50,10 +60,22 @@ func ConvertFailure(failure *script.Error) Result {
 // Run runs call in the contract with name. programs holds that contract and, if the call declares a write, every other installed one.
 // records is aligned with the call's declared keys. cache serves the keys under permitted prefixes.
 func Run(programs map[string]*script.Program, name string, call *script.Call, records []Record, cache *Cache) Result {
-	return newRunner(programs, name, call, records, cache).runCall(call)
+	listed, failure := cache.prefetchListedKeys(programs[name], *call)
+	if failure != nil {
+		return ConvertFailure(failure)
+	}
+	r := newRunner(programs, name, call, records, cache)
+	result := r.runCall(call)
+	discoveryFailure := r.findDiscoveryFailure(call, result, listed)
+	if discoveryFailure != 0 {
+		result = Result{
+			Reason: wire.Reason_REASON_KEYS_NOT_DISCOVERED, Message: contract.DescribeDiscoveryFailure(discoveryFailure), Output: result.Output, StepCount: result.StepCount,
+		}
+	}
+	return result
 }
 
-// runner runs one call, and the speculative runs of lookahead.go.
+// runner runs one call, and the speculative runs of speculation.go.
 type runner struct {
 	programs map[string]*script.Program
 	name     string
@@ -61,6 +83,8 @@ type runner struct {
 	input         script.Call
 	staticRecords []Record
 	cache         *Cache
+	// hint is nil until the call has reached a sorted set that has one.
+	hint *hint
 	prefetcher
 }
 
@@ -82,11 +106,13 @@ func (r *runner) runCall(call *script.Call) (result Result) {
 	}
 	var output []string
 	budget := script.Budget{Steps: script.MaxSteps}
-	list := &recordList{programs: programs, name: name, records: slices.Clone(records), loadRecord: r.loadRecord}
+	list := r.newRecordList(r.loadRecord)
 	defer func() {
 		result.Output, result.StepCount, result.DiscoveredKeys = output, script.MaxSteps-budget.Steps, list.discoveredKeys
+		result.records = list.records
 	}()
 	call.Records, call.Print = list, func(text string) { output = append(output, text) }
+	list.onUse = func(script.Key) error { r.useCount++; return r.cache.Err }
 	value, events, failure := programs[name].Run(call, &budget)
 	if failure != nil {
 		return ConvertFailure(failure)
@@ -116,68 +142,4 @@ func findProtector(programs map[string]*script.Program, key script.Key) string {
 		}
 	}
 	return ""
-}
-
-// recordList implements script.Records.
-type recordList struct {
-	programs map[string]*script.Program
-	name     string
-	records  []Record
-	// loadRecord serves each use of a discovered key. Its error ends the call.
-	loadRecord func(key script.Key, prefixIndex int) (Record, error)
-	// indexes is by record, and nil until the call uses a discovered key.
-	indexes         map[recordID]int
-	discoveredKeys  []script.Key
-	discoveredBytes int
-}
-
-func (l *recordList) BindDiscoveredKey(key script.Key, prefixIndex int) (int, error) {
-	if protector := findProtector(l.programs, key); protector != "" && protector != l.name {
-		return 0, fmt.Errorf("only contract %s can write the key", protector)
-	}
-	if l.indexes == nil {
-		l.indexes = map[recordID]int{}
-		for index, record := range l.records {
-			if record.Channel == "" {
-				l.indexes[recordID{record.Collection, record.Name}] = index
-			}
-		}
-	}
-	record, err := l.loadRecord(key, prefixIndex)
-	if err != nil {
-		return 0, err
-	}
-	id := recordID{key.Collection, key.Name}
-	index, isBound := l.indexes[id]
-	if !isBound {
-		index, l.indexes[id], l.records = len(l.records), len(l.records), append(l.records, record)
-		l.discoveredBytes += len(l.records[index].Data)
-	}
-	if !isBound || key.IsWritten && !l.records[index].IsWritten {
-		l.discoveredKeys, l.records[index].IsWritten = append(l.discoveredKeys, key), key.IsWritten
-	}
-	if len(l.records) > ledger.MaxKeysPerTransaction {
-		return 0, fmt.Errorf("more than %d distinct keys", ledger.MaxKeysPerTransaction)
-	}
-	return index, nil
-}
-
-// BindKeys gets the keys of l.records, since a key function depends only on the arguments.
-func (l *recordList) BindKeys(keys []script.Key) error { return l.programs[l.name].CheckChannels(keys) }
-
-func (l *recordList) GetRecord(index int) (data []byte, exists bool) {
-	return l.records[index].Data, l.records[index].Exists
-}
-
-func (l *recordList) PutRecord(index int, data []byte) {
-	l.records[index] = Record{Key: l.records[index].Key, Data: data, Exists: true, IsChanged: true}
-}
-
-func (l *recordList) DeleteRecord(index int) {
-	l.records[index] = Record{Key: l.records[index].Key, IsChanged: true}
-}
-
-func (l *recordList) SendMessage(index int, _ script.Key, data []byte) script.SentEvent {
-	l.PutRecord(index, data)
-	return script.SentEvent{}
 }

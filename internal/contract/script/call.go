@@ -68,6 +68,8 @@ type Call struct {
 	HasReadBlock bool
 	// HasPrefixes is an output: the key function has permitted a prefix.
 	HasPrefixes bool
+	// Prefixes is an output of DeclareKeys: the permitted prefixes.
+	Prefixes []Key
 	// HasReadTime is an output: the call has read its time.
 	HasReadTime bool
 }
@@ -82,7 +84,10 @@ type Event struct {
 func (p *Program) DeclareKeys(call *Call, budget *Budget) (keys []Key, failure *Error) {
 	failure = runMachine(budget, MaxMemoryBytes, func(m *machine) {
 		p.startCall(m, call)
-		keys = slices.Clone(m.keys)
+		keys, call.Prefixes = slices.Clone(m.keys), nil
+		for _, prefix := range m.prefixes {
+			call.Prefixes = append(call.Prefixes, prefix.Key)
+		}
 	})
 	return keys, failure
 }

@@ -31,6 +31,8 @@ const (
 	syntaxErrorMessage   = "invalid syntax"
 	resolveErrorMessage  = "invalid use of a name or a statement"
 	runtimeErrorMessage  = "invalid operand, index or call; cordon contract test shows the cause"
+	// dryRunErrorMessage replaces runtimeErrorMessage from format 5 on.
+	dryRunErrorMessage = "invalid operand, index or call; cordon contract call --dry-run shows the cause"
 )
 
 // Error is why a source did not compile or a call did not return.
@@ -43,6 +45,14 @@ type Error struct {
 }
 
 func (e *Error) Error() string { return e.Message }
+
+// RecommendDryRun returns StableMessage with the advice of format 5.
+func (e *Error) RecommendDryRun() string {
+	if location, isGeneric := strings.CutSuffix(e.StableMessage, runtimeErrorMessage); isGeneric && e.Message != e.StableMessage {
+		return limitMessage(location + dryRunErrorMessage)
+	}
+	return e.StableMessage
+}
 
 // stableError is an error of this package that passes through the interpreter.
 type stableError string

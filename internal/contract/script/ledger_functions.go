@@ -45,7 +45,7 @@ func listLedgerFunctions() []*function {
 			return m.writeRecord(a.getString(1), m.encodeJSON(a[2]))
 		}),
 		newFunction("ctx.delete(key)", func(m *machine, a arguments) starlark.Value {
-			m.call.Records.DeleteRecord(m.findWrittenKey(a.getString(1)))
+			m.call.Records.DeleteRecord(m.findWrittenKey(a.getString(1), nil))
 			return starlark.None
 		}),
 		newFunction("ctx.emit(name, data?)", emitEvent),
@@ -81,12 +81,13 @@ func (m *machine) readRecord(a arguments) (data []byte, exists bool) {
 	return m.call.Records.GetRecord(index)
 }
 
-func (m *machine) findWrittenKey(name string) int {
+func (m *machine) findWrittenKey(name string, data []byte) int {
 	m.checkOutsideOpenSets(name)
 	index := m.findPermittedKey(Key{Name: name, IsWritten: true})
 	if index < 0 {
 		failf("%s%s does not declare write(%s)", m.call.Function, keysSuffix, quoteText(name))
 	}
+	m.checkOutsideStoredSets(name, index, data)
 	return index
 }
 
@@ -100,7 +101,7 @@ func checkValueSize(data []byte) []byte {
 func (m *machine) writeRecord(name string, data []byte) starlark.Value {
 	checkValueSize(data)
 	m.chargeSteps(callSteps)
-	m.call.Records.PutRecord(m.findWrittenKey(name), data)
+	m.call.Records.PutRecord(m.findWrittenKey(name, data), data)
 	return starlark.None
 }
 

@@ -25,6 +25,8 @@ type SetLookahead struct {
 	IsSpeculative bool
 	// SkipCount is how many members each iteration skips at its start, as if other calls had removed them.
 	SkipCount int
+	// Pages, unless nil, saves the runs that share it from decoding a record again. Those are then charged fewer steps.
+	Pages PageCache
 	// Sets is an output. It has an element for each set that the call has opened.
 	Sets []*SetUsage
 }
@@ -133,6 +135,25 @@ func (m *machine) checkOutsideOpenSets(name string) {
 		if hasName && set.Root.Collection == "" && (suffix == "" || strings.HasPrefix(suffix, pageMarker)) {
 			failf("the record %s belongs to the sorted set %s, which this call has opened", quoteText(name), quoteText(set.Root.Name))
 		}
+	}
+}
+
+// checkOutsideStoredSets rejects a direct write, of data or a deletion, to the record at index if that could damage or forge a set.
+func (m *machine) checkOutsideStoredSets(name string, index int, data []byte) {
+	if !m.program.usesSortedSets {
+		return
+	}
+	if m.chargeSteps(len(m.program.ProtectedPrefixes) + len(m.program.PurgeablePrefixes) + len(name)/bytesPerStep); !m.program.protectsSortedSet(name) {
+		return
+	}
+	isSetRecord := strings.Contains(name, pageMarker+"{") || isSetRoot(data)
+	// A client's discovery does not read a record that the call only writes.
+	if m.call.Lookahead == nil && !isSetRecord {
+		stored, _ := m.call.Records.GetRecord(index)
+		isSetRecord = isSetRoot(stored)
+	}
+	if isSetRecord {
+		failf("the record %s is, or would become, that of a sorted set; to delete a set, remove its members", quoteText(name))
 	}
 }
 

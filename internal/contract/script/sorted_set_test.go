@@ -131,6 +131,19 @@ func TestSortedSetOperationsAndErrors(t *testing.T) {
 	}
 }
 
+func TestUnopenedSetCannotBeDamaged(t *testing.T) {
+	stored := map[string]string{}
+	runOnRecords(compileSetProgram(t, `[ctx.sorted_set("set/e").add(index) for index in range(100)]`), stored, nil)
+	for _, body := range []string{`ctx.delete("set/e")`, `ctx.put("set/e", "x")`, `ctx.delete("set/e#page{set/e}1")`, `ctx.put("set/f", ctx.get("set/e"))`} {
+		if actual := runOnRecords(compileSetProgram(t, body), stored, nil); !strings.Contains(actual, "that of a sorted set") || len(stored) != 4 {
+			t.Errorf("%s returned %s and left %d records, expected a failure and 4", body, actual, len(stored))
+		}
+	}
+	if actual := runOnRecords(compileSetProgram(t, `ctx.put_json("set/f", {"size": 1, "type": "box"}); ctx.delete("set/f")`), stored, nil); actual != "null" {
+		t.Errorf("the write of an ordinary record returned %s", actual)
+	}
+}
+
 func TestForeignRecordsAreNoSortedSet(t *testing.T) {
 	const root = `{"size":2,"type":"int","last_page":1,"members":[],"pages":[1]}`
 	program, page := compileSetProgram(t, `return [list(s), s.add(1), s.remove(1)]`), ":"+FormatSetPageKey("set/a", 1)

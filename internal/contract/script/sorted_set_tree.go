@@ -1,6 +1,8 @@
 package script
 
 import (
+	"bytes"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,6 +32,27 @@ func FormatSetPageKey(name string, id int) string {
 // IsSetPageKey reports whether key may be that of a page. No set has such a name.
 func IsSetPageKey(key string) bool { return strings.Contains(key, pageMarker) }
 
+// IsInnerSetPage reports whether data, the record of a page, lists further pages.
+func IsInnerSetPage(data []byte) bool { return bytes.Contains(data, []byte(`],"pages":[`)) }
+
+var rootPattern = regexp.MustCompile(`^\{"size":\d+,"type":"[a-z(), ]*","last_page":`)
+
+// isSetRoot reports whether data begins as storeChangedPages begins a root.
+func isSetRoot(data []byte) bool {
+	const maxRootHeadBytes = 8 * MaxMemberBytes
+	return bytes.HasPrefix(data, []byte(`{"size":`)) && rootPattern.Match(data[:min(len(data), maxRootHeadBytes)])
+}
+
+// PageCache holds decoded pages by the address of their data, which must not change.
+type PageCache map[*byte]*decodedPage
+
+// decodedPage is the immutable content of a page's record.
+type decodedPage struct {
+	fields   *dict
+	members  []starlark.Value
+	childIDs []int
+}
+
 // setPage is a leaf if it has no children. Otherwise members[i] is at most the members under children[i+1], and above those before it.
 type setPage struct {
 	// id is zero in the root.
@@ -39,6 +62,8 @@ type setPage struct {
 	// recordIndex is the index in Call.Records. A page that is not loaded has only its id.
 	recordIndex         int
 	isLoaded, isChanged bool
+	// sharesMembers is set while members belongs to a PageCache.
+	sharesMembers bool
 }
 
 type setTree struct {
@@ -100,11 +125,33 @@ func (t *setTree) decodePage(page *setPage) *dict {
 	if !exists {
 		return nil
 	}
+	var decoded *decodedPage
+	if lookahead := t.machine.call.Lookahead; lookahead == nil || lookahead.Pages == nil || len(data) == 0 {
+		decoded = t.parsePage(data)
+		page.members = decoded.members
+	} else {
+		if decoded = lookahead.Pages[&data[0]]; decoded == nil {
+			decoded = t.parsePage(data)
+			lookahead.Pages[&data[0]] = decoded
+		}
+		page.members, page.sharesMembers = decoded.members, true
+	}
+	if len(decoded.childIDs) > 0 {
+		children := make([]setPage, len(decoded.childIDs))
+		page.children = make([]*setPage, len(children))
+		for index, id := range decoded.childIDs {
+			children[index].id, page.children[index] = id, &children[index]
+		}
+	}
+	return decoded.fields
+}
+
+func (t *setTree) parsePage(data []byte) *decodedPage {
 	record, _ := t.machine.decodeJSON(data).(*dict)
 	if record == nil || getField[*starlark.List](t, record, "members") == nil {
 		t.failAsDamaged()
 	}
-	page.members = t.machine.listElements(getField[*starlark.List](t, record, "members"))
+	page := &decodedPage{fields: record, members: t.machine.listElements(getField[*starlark.List](t, record, "members"))}
 	for index, member := range page.members {
 		if member.Type() == "list" {
 			page.members[index] = starlark.Tuple(t.machine.listElements(member))
@@ -113,13 +160,13 @@ func (t *setTree) decodePage(page *setPage) *dict {
 	if ids := getField[*starlark.List](t, record, "pages"); ids != nil {
 		t.machine.chargeList(3 * ids.Len())
 		for id := range ids.Elements() {
-			page.children = append(page.children, &setPage{id: t.convertCount(id, 1)})
+			page.childIDs = append(page.childIDs, t.convertCount(id, 1))
 		}
 	}
-	if len(page.members) > maxPageMembers || page.isEmpty() || page.children != nil && len(page.children) != len(page.members)+1 {
+	if len(page.members) > maxPageMembers || len(page.members)+len(page.childIDs) == 0 || page.childIDs != nil && len(page.childIDs) != len(page.members)+1 {
 		t.failAsDamaged()
 	}
-	return record
+	return page
 }
 
 func (p *setPage) isEmpty() bool { return len(p.members)+len(p.children) == 0 }
@@ -216,6 +263,9 @@ func (t *setTree) advanceCursor(cursor *setCursor) bool {
 func (t *setTree) markChanged(page *setPage) {
 	if t.machine.chargeSteps(callSteps); !page.isChanged {
 		page.isChanged, t.changedPages = true, append(t.changedPages, page)
+	}
+	if page.sharesMembers {
+		page.members, page.sharesMembers = slices.Clone(page.members), false
 	}
 }
 

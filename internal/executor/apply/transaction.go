@@ -98,6 +98,8 @@ func (r *Run) executeTransaction(s *sectionRun, t *plan.Transaction) (Answer, er
 		effect.Result = r.refuseBeforeExecution(t, wire.Reason_REASON_PURGE_NOT_APPROVED, "")
 	case t.HasInvalidRead:
 		effect.Result = r.refuseBeforeExecution(t, wire.Reason_REASON_NOT_A_DEPENDENCY, "")
+	case t.Body.HasSpareKeys() && contract.MaxLoadedBytes < loadedBytes:
+		return buildNotExecuted(t, wire.Reason_REASON_KEYS_NOT_DISCOVERED), nil
 	case loadedBytes > contract.MaxLoadedBytes && r.environment.Rules.LoadsFairly:
 		message := fmt.Sprintf("the values that the transaction reads exceed %d bytes", contract.MaxLoadedBytes)
 		effect.Result = r.refuseBeforeExecution(t, wire.Reason_REASON_RESULT_TOO_LARGE, message)
