@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/ledger"
@@ -25,6 +26,8 @@ type poolModel struct {
 	// approvals holds each company's pending revision.
 	approvals map[ledger.CompanyID]int
 	amounts   map[string]int
+	// setMembers is sorted.
+	setMembers []int
 	// approvalPositions holds the position of each company's last approval.
 	approvalPositions map[ledger.CompanyID]uint64
 	lastWritePosition uint64
@@ -162,13 +165,17 @@ func (m *poolModel) executeRecord(record *contractRecord) *wire.Result {
 	}
 	m.setAmount(record, source, remaining)
 	m.setAmount(record, destination, m.amounts[destination]+call.amount)
+	if revision >= revisionCount {
+		m.toggleMember(record, call.amount)
+	}
 	receipt, readPosition := record.Receipt, record.Receipt.Position
 	if position, isDependency := receipt.FindPosition(call.source.ID); isDependency {
 		readPosition = position
 		m.world.Counters["contract/dependency read"]++
 	}
-	value := fmt.Appendf(nil, "[%d,%d,%q,%d,%s]", revision, remaining, m.world.Topology.Companies[record.company-1],
-		m.world.findHeader(m.collection, receipt.Position).TimestampNs, m.balances.getCollection(call.source).findLastWriters(readPosition)[call.key].writes[call.key])
+	value := fmt.Appendf(nil, "[%d,%d,%q,%d,%s,%s]", revision, remaining, m.world.Topology.Companies[record.company-1],
+		m.world.findHeader(m.collection, receipt.Position).TimestampNs, m.balances.getCollection(call.source).findLastWriters(readPosition)[call.key].writes[call.key],
+		m.encodeMembers())
 	return &wire.Result{
 		Verdict: wire.Verdict_VERDICT_APPLIED, Values: []*wire.Value{{Exists: true, Data: value}},
 		Events: []*wire.Event{{Contract: poolContract, Name: "moved", Data: []byte(strconv.Itoa(6 / call.amount))}},
@@ -181,6 +188,23 @@ func (m *poolModel) setAmount(record *contractRecord, key string, amount int) {
 	}
 	m.lastWritePosition = record.Receipt.Position
 	m.amounts[key], record.writes[key] = amount, []byte(strconv.Itoa(amount))
+}
+
+// toggleMember follows setAmount.
+func (m *poolModel) toggleMember(record *contractRecord, member int) {
+	if index, isMember := slices.BinarySearch(m.setMembers, member); isMember {
+		m.setMembers = slices.Delete(m.setMembers, index, index+1)
+	} else {
+		m.setMembers = slices.Insert(m.setMembers, index, member)
+	}
+	m.world.Counters["contract/sorted set"]++
+	if record.writes[poolSetName] = nil; len(m.setMembers) > 0 {
+		record.writes[poolSetName] = fmt.Appendf(nil, `{"size":%d,"type":"int","last_page":0,"members":%s}`, len(m.setMembers), m.encodeMembers())
+	}
+}
+
+func (m *poolModel) encodeMembers() string {
+	return strings.ReplaceAll(fmt.Sprint(m.setMembers), " ", ",")
 }
 
 // checkStoredAmounts finds a copy that applied although no receipt says so.

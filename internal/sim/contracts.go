@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"pinegate.example/cordon/internal/contract"
@@ -16,8 +17,10 @@ const (
 	poolContract = "pool"
 	poolPrefix   = "pool/"
 	poolKeyCount = 5
+	// poolSetName is a sorted set of the amounts that have been moved an odd number of times. It fits in its root.
+	poolSetName = poolPrefix + "set"
 	// A source has one of revisionCount revisions, so an upgrade may return to earlier code. The revisions from
-	// revisionCount on discover the destination, and replace the others in a world that starts with discovered keys.
+	// revisionCount on discover the destination, keep a sorted set in a library, and replace the others in a world that starts with discovered keys.
 	revisionCount = 4
 	// contractBurstCount bounds the contract load of a run. Every upgradePeriod-th burst races with an upgrade.
 	contractBurstCount = 9
@@ -27,14 +30,21 @@ const (
 // buildPoolSource returns a contract that moves an amount between two records. Each
 // revision has other keys, and so other shards, and only the even ones protect them.
 func buildPoolSource(revision int) []byte {
-	destinationKeys := "write(list_keys(args)[1])"
+	destinationKeys, oddPrefixes, setFunction := "write(list_keys(args)[1])", "", "def toggle_member(ctx, amount): return []\n"
 	if revision >= revisionCount {
-		destinationKeys = fmt.Sprintf("write_under(%q)", poolPrefix)
+		destinationKeys, oddPrefixes = fmt.Sprintf("write_under(%q)", poolPrefix), strconv.Quote(poolSetName)
+		setFunction = fmt.Sprintf(`load("set.star", "toggle_member")
+-- set.star --
+def toggle_member(ctx, amount):
+    amounts = ctx.sorted_set(%q)
+    amounts.add(amount) or amounts.remove(amount)
+    return list(amounts)
+`, poolSetName)
 	}
 	return fmt.Appendf(nil, `REVISION = %d
-PROTECTED_PREFIXES = [] if REVISION %% 2 else [%q]
+PROTECTED_PREFIXES = [%[5]s] if REVISION %% 2 else [%[2]q]
 def list_keys(args):
-    return [%[2]q + str((index + REVISION) %% %d) for index in args["indexes"]]
+    return [%[2]q + str((index + REVISION) %% %[3]d) for index in args["indexes"]]
 def move_keys(args):
     return [write(list_keys(args)[0]), %[4]s, read(args["key"], args["collection"])]
 def move(ctx, args):
@@ -45,8 +55,8 @@ def move(ctx, args):
         refuse("short")
     ctx.put_json(source, remaining)
     ctx.emit("moved", 6 // args["amount"])
-    return [REVISION, remaining, ctx.company, ctx.time_ns, ctx.get_json(args["key"], args["collection"])]
-`, revision, poolPrefix, poolKeyCount, destinationKeys)
+    return [REVISION, remaining, ctx.company, ctx.time_ns, ctx.get_json(args["key"], args["collection"]), toggle_member(ctx, args["amount"])]
+%[6]s`, revision, poolPrefix, poolKeyCount, destinationKeys, oddPrefixes, setFunction)
 }
 
 func formatPoolKey(index int) string { return fmt.Sprint(poolPrefix, index%poolKeyCount) }
@@ -183,8 +193,8 @@ func (l *contractLoad) submitCall(memberIndex int, idempotencyKey []byte, call *
 	body := &wire.Transaction{IdempotencyKey: idempotencyKey, Operations: []*wire.Operation{{Kind: &wire.Operation_Call{Call: encoded}}}}
 	if version.revision >= revisionCount {
 		// Each key extends the second static one. The spare key may be the source, or on a further shard.
-		list := &wire.DiscoveredKeys{PrefixIndexes: []uint32{1, 1}, Written: []bool{true, call.amount%2 == 0}}
-		list.Suffixes = [][]byte{encoded.Keys[1][len(poolPrefix):], []byte(formatPoolKey(len(l.records))[len(poolPrefix):])}
+		list := &wire.DiscoveredKeys{PrefixIndexes: []uint32{1, 1, 1}, Written: []bool{true, call.amount%2 == 0, true}}
+		list.Suffixes = [][]byte{encoded.Keys[1][len(poolPrefix):], []byte(formatPoolKey(len(l.records))[len(poolPrefix):]), []byte(poolSetName[len(poolPrefix):])}
 		encoded.Keys[1], encoded.Written[1] = []byte(poolPrefix), false
 		body.Operations = append(body.Operations, &wire.Operation{})
 		body.Operations[1].ProtoReflect().SetUnknown(wire.Encode(list))

@@ -43,7 +43,7 @@ func TestFixedSeeds(t *testing.T) {
 		"query/get", "query/scan", "query/history", "query/feed", "query/outcome, found true", "query/outcome, found false",
 		"change/member added", "change/member removed", "change/collection closed",
 		"query/dependency read", "query/truncated page",
-		"contract/version 3", "contract/discovered keys", "contract/dependency read", "contract/REASON_UNSPECIFIED", "contract/REASON_CONTRACT_UPGRADED",
+		"contract/version 3", "contract/discovered keys", "contract/sorted set", "contract/dependency read", "contract/REASON_UNSPECIFIED", "contract/REASON_CONTRACT_UPGRADED",
 		"contract/REASON_CONTRACT_REFUSED", "contract/REASON_CONTRACT_FAILED", "contract/REASON_KEY_PROTECTED",
 		"topology/committee of 1", "topology/committee of 2", "topology/committee of 3", "topology/committee of 4",
 		"topology/f=0", "topology/f=2", "topology/g=0", "topology/g=2", "topology/h=0", "topology/h=2", "topology/shards=4",

@@ -46,6 +46,7 @@ func testAddition(t *testing.T) {
 	written := applyTransaction(t, maker, "all", "", client.Put("recall", []byte("lot-9")), client.Delete("draft"))
 	notice := strings.Repeat("lot-9 ", 50_000)
 	require.Value(attachment.Put(t.Context(), maker, attachment.Options{Collection: "all", Key: "notice"}, strings.NewReader(notice)))
+	queue := installSortedQueue(t, "all", maker, supplier, rival)
 	stopIncrements := startIncrements(t, maker, supplier)
 
 	selection := "--collection all --exchange " + c.getPath("exchange")
@@ -75,6 +76,8 @@ func testAddition(t *testing.T) {
 	if expected := applyTransaction(t, maker, "all", "", client.Get("recall"), client.Get("draft")); !reflect.DeepEqual(read.Values, expected.Values) {
 		t.Errorf("the hospital reads %+v, expected %+v", read.Values, expected.Values)
 	}
+	queue.rotateMembers(hospital)
+	queue.rotateMembers(maker)
 	increments := stopIncrements()
 	c.KillNodes(c.ListCompanyNodes("rival")...)
 	checkIncrements(t, increments, maker, supplier)

@@ -59,6 +59,8 @@ func TestSiteRestoreAfterErasureOfStagedValuesAndEvents(t *testing.T) {
 	approver := harness.OpenClient(t, c.GetClientProfilePath("maker", 0))
 	require.Value(approver.ApproveContract(t.Context(), "maker", client.Contract{Name: "notes", Source: []byte(eventContract)}))
 	applyTransaction(t, maker, "maker", "", client.Call("notes", "note", eventSecret))
+	queue := installSortedQueue(t, "maker", approver)
+	queue.rotateMembers(maker)
 	for _, secret := range []string{stagedSecret, eventSecret} {
 		harness.WaitUntil(t, func() error {
 			if paths := findFiles(t, executors, []byte(secret)); len(paths) < 3 {
@@ -92,6 +94,7 @@ func TestSiteRestoreAfterErasureOfStagedValuesAndEvents(t *testing.T) {
 
 	// The executors' backups have blocks that the orderers' backups lack, so the restore cuts stores that have a base.
 	retainVersions("--versions 2d --purgers maker")
+	queue.rotateMembers(maker)
 	for range 3 {
 		require.NoError(t, maker.AdvanceRetention(t.Context(), "maker"))
 	}
@@ -111,6 +114,7 @@ func TestSiteRestoreAfterErasureOfStagedValuesAndEvents(t *testing.T) {
 	maker = c.openClient("maker", "restored", "")
 	applyTransaction(t, maker, "maker", "", client.RequireEquals("other", []byte(keptValue)), client.RequireEquals("order", []byte("before the backup")),
 		client.RequireAbsent("patient/0"), client.Call("notes", "note", "after the restore"))
+	queue.rotateMembers(maker)
 	_, err := maker.GetAt(t.Context(), client.Query{Collection: "maker", At: &before.ID.Position}, "other")
 	if _, isPruned := errors.AsType[*client.PrunedError](err); !isPruned {
 		t.Errorf("a read before the earliest position has the error %v, expected a PrunedError", err)

@@ -199,6 +199,7 @@ func testRemoval(t *testing.T) {
 		approvePrice(t, approver, 12)
 	}
 	approvePrice(t, rival, 99)
+	queue := installSortedQueue(t, "all", rival, maker, supplier)
 	stopIncrements := startIncrements(t, maker, supplier)
 
 	command := "collection change-members --collection all --remove rival --exchange " + c.getPath("exchange")
@@ -225,6 +226,7 @@ func testRemoval(t *testing.T) {
 	if read := applyTransaction(t, supplier, "maker+supplier", "", client.GetFrom("all", "recall")); string(read.Values[0].Data) != "lot-9" {
 		t.Errorf("%s read %q, expected the write of %s", read.ID, read.Values[0].Data, written.ID)
 	}
+	queue.rotateMembers(supplier)
 	expectClosedDependency(t, maker, "maker+rival")
 	applyTransaction(t, rival, "maker+rival", "", client.Put("order", []byte("open")))
 	if waitingFor := approvePrice(t, maker, 99).WaitingFor; !slices.Equal(waitingFor, []string{"supplier"}) {
