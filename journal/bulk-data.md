@@ -49,7 +49,7 @@ Two combinations failed, and each has a subtest of `TestLoadsAndFiles`:
   It looks again once its upload is open, since a first attempt that was still in flight can commit and be purged in between. Any later purge finds the open upload.
 - **A loaded export had only damaged files.** A read refused chunks that were newer than their manifest, and a load writes them in the order of keys. The sizes and the digest now decide alone.
 
-One user's 32 slow uploads also took every transfer slot of a gateway. A user now gets half of the slots, in all collections together. Slots are not evicted, so two users' slow uploads can still take all.
+One user's 32 slow uploads also took every transfer slot of a gateway. A user now gets half of the slots, in all collections together. Two users could then take all, since slots are not evicted. The last 24 are now only for users without one, so it takes 26 users.
 
 **`client.Purge` left a file's chunks,** because only the commands and the gateway completed a purge. The SDK now does, for all three. Every purge therefore scans all shards for each key.
 A key that encrypts the chunks, stored in the manifest, would make one transaction enough. But the ciphertext would stay on every disk, and in every export.

@@ -157,7 +157,7 @@ func (r *runner) findDiscoveryFailure(call *script.Call, result Result, listed [
 	if result.exceedsKeyLimit() {
 		return wire.DiscoveryFailure_DISCOVERY_FAILURE_LIMIT_EXCEEDED
 	}
-	if !call.HasReadBlock || len(result.DiscoveredKeys) == 0 {
+	if !call.HasReadInstant || len(result.DiscoveredKeys) == 0 {
 		return 0
 	}
 	// The keys are unpredictable if each of three nearby executions in one second uses a key of its own. A deadline or a range changes them only once.

@@ -70,6 +70,8 @@ type Call struct {
 	HasPrefixes bool
 	// Prefixes is an output of DeclareKeys: the permitted prefixes.
 	Prefixes []Key
+	// HasReadInstant is an output: the call has read its position or its time in nanoseconds.
+	HasReadInstant bool
 	// HasReadTime is an output: the call has read its time.
 	HasReadTime bool
 }
@@ -237,7 +239,8 @@ func (*contextValue) AttrNames() []string { return contextFields }
 // Attr implements starlark.HasAttrs.
 func (c *contextValue) Attr(name string) (starlark.Value, error) {
 	c.call.HasReadTime = c.call.HasReadTime || strings.HasPrefix(name, "time")
-	c.call.HasReadBlock = c.call.HasReadBlock || name == "position" || c.call.HasReadTime
+	c.call.HasReadInstant = c.call.HasReadInstant || name == "position" || name == "time_ns"
+	c.call.HasReadBlock = c.call.HasReadInstant || c.call.HasReadTime
 	switch call := c.call; name {
 	case "client":
 		return starlark.String(call.Caller.Client), nil
