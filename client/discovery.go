@@ -89,11 +89,12 @@ func (r *resolver) discoverKeys(encoding *contract.Transaction, snapshot *contra
 			calls = calls[1:]
 		}
 	}
-	if errors.Is(cache.Err, evaluation.ErrTooManyBytes) && wideningFactor > 1 {
+	switch isTooLarge := errors.Is(cache.Err, evaluation.ErrTooManyBytes); {
+	case isTooLarge && wideningFactor > 1:
 		return r.discoverKeys(encoding, snapshot, 1, isThorough)
-	} else if errors.Is(cache.Err, evaluation.ErrTooManyBytes) || found.Failure == wire.DiscoveryFailure_DISCOVERY_FAILURE_LIMIT_EXCEEDED && cache.Err == nil {
+	case isTooLarge, cache.Err == nil && found.Failure == wire.DiscoveryFailure_DISCOVERY_FAILURE_LIMIT_EXCEEDED:
 		return nil, errTooManyDiscovered
-	} else if cache.Err != nil {
+	case cache.Err != nil:
 		return nil, fmt.Errorf("discover the keys: %w", cache.Err)
 	}
 	identity := owner.getIdentity()

@@ -109,13 +109,14 @@ func (c *Client) findLastChangeTime(ctx context.Context, selection Query, positi
 		after := position - min(length, position-earliest)
 		selection.At = new(position)
 		for change, err := range c.Watch(ctx, selection, "", after) {
-			if pruned, isPruned := errors.AsType[*PrunedError](err); isPruned && pruned.EarliestPosition > earliest {
+			switch pruned, isPruned := errors.AsType[*PrunedError](err); {
+			case isPruned && pruned.EarliestPosition > earliest:
 				earliest, after = pruned.EarliestPosition, position
-			} else if getQueryReason(err) == ReasonUnauthorized {
+			case getQueryReason(err) == ReasonUnauthorized:
 				earliest = position
-			} else if err != nil {
+			case err != nil:
 				return changedAt, err
-			} else {
+			default:
 				changedAt = change.Time
 			}
 		}

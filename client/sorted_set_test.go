@@ -136,7 +136,7 @@ func TestSixteenClientsAddToOneSortedSet(t *testing.T) {
 
 func TestSixteenClientsReceiveAndAllocate(t *testing.T) {
 	require.SkipIfShort(t)
-	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
+	runLedger(t, ledger.CurrentFormat, func(_ *testing.T, l *simulatedLedger) {
 		s := warehouseScenario{lotCount: 300, lotDoses: 10}
 		s.installWarehouse(l)
 		submitRounds(l, 8, func(index int) Operation {

@@ -73,7 +73,7 @@ func (r *runner) listFirstKeys() (keys []script.Key) {
 	firstRun := speculation{maxUseCount: minPrefetchUses, maxSteps: maxLookaheadSteps}
 	missingKeys := r.speculate(firstRun).missingKeys
 	if hintedKeys := r.adoptHint(missingKeys); r.hint != nil {
-		missingKeys = append(r.speculate(firstRun).missingKeys, hintedKeys...)
+		missingKeys = slices.Concat(r.speculate(firstRun).missingKeys, hintedKeys)
 	}
 	for index, record := range r.staticRecords {
 		// A call seldom reads the record that names a prefix.
