@@ -154,7 +154,7 @@ func (e *execution) executeCall(call *wire.Call, result *wire.Result) *wire.Resu
 		return buildRefusal(wire.Reason_REASON_KEYS_NOT_DISCOVERED, DescribeDiscoveryFailure(e.discovery.Failure))
 	}
 	if failure != nil && e.Rules.RecommendsDryRuns {
-		failure.StableMessage = failure.RecommendDryRun()
+		failure.RecommendDryRun()
 	}
 	if failure != nil {
 		return e.convertFailure(failure, wire.Reason_REASON_CONTRACT_FAILED)

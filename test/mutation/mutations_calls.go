@@ -11,6 +11,8 @@ func init() {
 		disable("Discovered keys: a write needs a static one", "internal/contract/discovered_keys.go", "t.IsReadOnly()"),
 		disable("Discovered keys: protected prefixes", "internal/contract/discovered_keys.go", "protector != r.call.Contract"),
 		disable("Discovered keys: a write is listed as one", "internal/contract/discovered_keys.go", "!r.keys[reference].IsWritten"),
+		disable("Discovered keys: spare records cause no final refusal", "internal/executor/apply/transaction.go", "t.Body.HasSpareKeys()"),
+		disable("Sorted sets: no direct write replaces a root", "internal/contract/script/sorted_set.go", "m.call.Lookahead == nil"),
 		{"Sorted sets: only protected ones change", "internal/contract/script/sorted_set.go", " && m.program.protectsSortedSet(root.Name)", ""},
 		disable("Sorted sets: a cycle of pages ends", "internal/contract/script/sorted_set_tree.go", "depth > maxTreeDepth"),
 		disable("Libraries: only in format 5", "internal/contract/script/rewrite.go", "!r.allowsLoad"),

@@ -46,12 +46,11 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Message }
 
-// RecommendDryRun returns StableMessage with the advice of format 5.
-func (e *Error) RecommendDryRun() string {
+// RecommendDryRun gives StableMessage the advice of format 5.
+func (e *Error) RecommendDryRun() {
 	if location, isGeneric := strings.CutSuffix(e.StableMessage, runtimeErrorMessage); isGeneric && e.Message != e.StableMessage {
-		return limitMessage(location + dryRunErrorMessage)
+		e.StableMessage = limitMessage(location + dryRunErrorMessage)
 	}
-	return e.StableMessage
 }
 
 // stableError is an error of this package that passes through the interpreter.
