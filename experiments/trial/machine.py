@@ -102,6 +102,13 @@ class Machine:
         self.sleep_until(start_s)
         self.get_output_path(f"{self.node}.pprof").write_bytes(self.request_node("GET", f"/debug/pprof/profile?seconds={int(duration_s)}"))
 
+    def record_processor_times(self) -> None:
+        """Write the machine's ticks for each second of the load, in the columns of /proc/stat."""
+        with self.get_output_path("ticks.txt").open("w") as output:
+            for second in range(sum(phase["duration_s"] for phase in self.workload["phases"]) + 1):
+                self.sleep_until(second)
+                print(second, *Path("/proc/stat").read_text().split()[1:9], file=output)
+
     def reset_node(self) -> None:
         """Preload the node in a trial directory's first run, and restore that state in its later runs."""
         self.kill_process()
@@ -194,7 +201,9 @@ def main() -> None:
     if machine.arguments.preload:
         if machine.node:
             machine.reset_node()
-    elif machine.node:
+        return
+    threading.Thread(target=machine.record_processor_times).start()
+    if machine.node:
         machine.run_node()
     elif machine.arguments.address in machine.trial["generators"]:
         machine.run_generator()
