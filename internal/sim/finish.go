@@ -38,7 +38,7 @@ func (w *World) Finish() error {
 	w.Network.Heal()
 	w.Network.ClearConditions()
 	// A base lasts 15 s there, and has many tiny chunks. See journal/bugs/coupled-progress/rebuild-slower-than-bases.md.
-	if conditions := &w.Network.DefaultConditions; w.hasShortRetention {
+	if conditions := &w.Network.DefaultConditions; w.HasShortRetention {
 		conditions.MaxDelay = min(conditions.MaxDelay, conditions.MinDelay+5*time.Millisecond)
 	}
 	w.restartNodes()
@@ -65,7 +65,7 @@ func (w *World) AwaitConvergence() error {
 			return err
 		}
 		// The wait for a rebuilt executor can exceed that for quiescence.
-		if w.hasShortRetention {
+		if w.HasShortRetention {
 			if err := w.awaitEqualHeights(); err != nil {
 				return err
 			}
@@ -83,7 +83,7 @@ func (w *World) awaitQuiescence() error {
 	// The monitor learns of a block when an orderer stores it, which can be after its receipts.
 	const commitTimeout = time.Second
 	// If a retention's probe cannot fill a checkpoint interval, a timed checkpoint is pending until about the next probe.
-	if w.runEvents(commitTimeout, w.Network.IsQuiescent) || w.hasShortRetention && w.Parameters.CheckpointBytes > ledger.MinPinnedBytes {
+	if w.runEvents(commitTimeout, w.Network.IsQuiescent) || w.HasShortRetention && w.Parameters.CheckpointBytes > ledger.MinPinnedBytes {
 		return w.violation
 	}
 	timeout, slowestClock := ConvergenceTimeout-commitTimeout, simnet.StartTime.Add(w.Network.GetElapsed()-maxClockSkew)
@@ -104,10 +104,10 @@ func (w *World) awaitEqualHeights() error {
 			return nil
 		}
 		// A rebuilt executor waits until a dependent that cannot read the collection has a timestamp after its base, by any clock.
-		if w.hasShortRetention && errors.Is(err, errExecutorNotReady) {
+		if w.HasShortRetention && errors.Is(err, errExecutorNotReady) {
 			timeout += 2 * ledger.MaxClockError
 		}
-		if w.Network.IsQuiescent() && !w.hasShortRetention || w.Network.GetElapsed() >= startedAt+timeout {
+		if w.Network.IsQuiescent() && !w.HasShortRetention || w.Network.GetElapsed() >= startedAt+timeout {
 			return fmt.Errorf("at %v: no convergence: %w\n%s", w.Network.GetElapsed(), err, w.DescribeState())
 		}
 		if err := w.RunFor(convergencePollPeriod); err != nil {

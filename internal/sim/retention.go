@@ -29,7 +29,7 @@ func (w *World) approveVersionRetention(retention time.Duration) error {
 		return nil
 	}
 	w.Counters["run/version retention"]++
-	w.hasShortRetention = true
+	w.HasShortRetention = true
 	w.CaptureOutcomes()
 	for _, o := range w.operators {
 		o.RetainVersions(retention)

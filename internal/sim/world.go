@@ -59,6 +59,8 @@ type World struct {
 	// UsesSDKRetries makes later requests choose their orderer and time out as in the SDK. The default is a random
 	// orderer and a short random timeout, which finds more races, but multiplies the load of a slow cluster.
 	UsesSDKRetries bool
+	// HasShortRetention tells Finish that a retention of versions causes probes every few seconds.
+	HasShortRetention bool
 	// MaxEventCount ends a run whose machines exchange messages without bound.
 	MaxEventCount uint64
 	// MaxDocumentBytes, a power of two, bounds the values that DrawArrival writes.
@@ -79,8 +81,8 @@ type World struct {
 	// capture is nil before CaptureOutcomes.
 	capture *outcomeCapture
 	// operators is indexed by company ID minus one.
-	operators                                                       []*Operator
-	hasChanges, hasCollectionChanges, hasUpgrade, hasShortRetention bool
+	operators                                    []*Operator
+	hasChanges, hasCollectionChanges, hasUpgrade bool
 	// lateApprovers had not approved the format when the faults ended, although another company had.
 	lateApprovers []*Operator
 }
