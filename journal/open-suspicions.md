@@ -26,14 +26,14 @@ Models noted these while they tested or changed the code after v0.3.0. Unless an
 ## Members and operations
 
 - `audit --height` may report a block as deleted that only the first orderer has pruned. An unstarted collection may fire `CordonCollectionStalled` for good.
-- Seen: after the recovery of a directory from before an addition, executors refuse updates until `change-members --add` is repeated, which no message says.
+- Seen: after the recovery of a directory from before an addition, executors refuse updates until `change-members --add` is repeated, which no message says. The plain sequence, with one lost update, does not show it.
 - A dependent with two omitted members lets an approver erase. If it then adds a third, they may read the erased position until a split commits.
 - A member that is added to a dependent after a split may see which members the foreign dependency has omitted.
 - Beside a dependent with a split, the backup of a rebuilt executor may not restore with a slightly older one of the orderers.
 - Seen once: after a backup by v0.3.0 of a later node, `backup verify` calls its report damaged or outdated.
 - Seen once: with a directory and key backups from before `accept`, a plan said that nothing is lost, and a lost executor then refused its update.
 - If an idle node cannot create its probe's file on a full disk, it may not probe until it restarts.
-- Seen: rebuilt executors were not ready after 30 s beside a collection that a partner had not started. They need a checkpoint or a tagged block of each dependent, so a partner's outage may have that effect too.
+- A rebuilt executor needs a checkpoint or a tagged block of each dependent, so a partner's outage may keep it not ready.
 - A removed member's orderers may count as witnesses for a standby that is still in the old epoch.
 - Seen once: a shared collection stalled after a partner had lost a published replacement and replaced another orderer, while its `apply` reported a working node.
 - Seen once: `apply` reported a working executor whose syncs took 3 s. After a start, an executor can be ready for 5 s before it checks its links to its peers.
@@ -46,6 +46,7 @@ Models noted these while they tested or changed the code after v0.3.0. Unless an
 ## Decided since
 
 - A newcomer that had joined, and recovered an earlier directory, was still asked to join, and could not rotate its authority key. The recovery now deletes the keys of that addition: `TestRecoveryEndsAnAdditionThatTheNodesHave`.
+- Rebuilt executors do [stay not ready](bugs/coupled-progress/unstarted-dependent-delays-transfer.md#with-all-peers-up) beside a collection that a partner has not started.
 - `collection upgrade --check` now names the abandoned collections that the approval closes.
 - A `chunks` file of 0 bytes passes a backup's verification, as an absent one does. That is no bug: the file only repeats what the store has, and the scrub notices it.
 

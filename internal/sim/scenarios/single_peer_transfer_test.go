@@ -59,13 +59,10 @@ func TestTransferOfBaseFromOnePeerChecksEveryReader(t *testing.T) {
 	}
 }
 
-// The peers install the base before company 1 has the dependent, which company 2 never starts. The dependent thus has no checkpoint.
-// See journal/bugs/coupled-progress/unstarted-dependent-delays-transfer.md.
-func TestKnownBugUnstartedDependentDelaysTransferFromOnePeer(t *testing.T) {
-	t.Parallel()
-	s := newScenario(t, 0, sim.NewTopology(1, 0, 1, 0, "a+b+c", "a+b"))
+// startUnstartedDependent lets the executors install a base of the result while returning is down. Company 1 then adds a
+// dependent, which company 2 never starts, and which thus has no checkpoint.
+func (s *scenario) startUnstartedDependent(returning *sim.Node) *ledger.Collection {
 	all, dependent, operator := s.FindCollection("a+b+c"), s.FindCollection("a+b"), s.GetOperator(1)
-	restarted, stopped := s.GetNode(firstCluster.Executor(0)), s.GetNode(firstCluster.Executor(2))
 	dependentAgreement := operator.Member.GetAgreement(dependent.ID)
 	setDependents := func(o *sim.Operator, agreements ...provision.Agreement) {
 		agreements = append(agreements, o.Member.GetAgreement(all.ID))
@@ -82,9 +79,18 @@ func TestKnownBugUnstartedDependentDelaysTransferFromOnePeer(t *testing.T) {
 	}
 	s.startNodes()
 	s.retainVersionsOf(all)
-	restarted.Crash(sim.KillProcess)
+	returning.Crash(sim.KillProcess)
 	s.requireNoError(s.RunUntil(5*time.Minute, "a base", func() bool { return s.getErasedPosition(all) > 0 }))
 	setDependents(operator, dependentAgreement)
+	return all
+}
+
+// See journal/bugs/coupled-progress/unstarted-dependent-delays-transfer.md.
+func TestKnownBugUnstartedDependentDelaysTransferFromOnePeer(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, sim.NewTopology(1, 0, 1, 0, "a+b+c", "a+b"))
+	restarted, stopped := s.GetNode(firstCluster.Executor(0)), s.GetNode(firstCluster.Executor(2))
+	all := s.startUnstartedDependent(restarted)
 	stopped.Crash(sim.KillProcess)
 	restarted.Restart()
 
@@ -97,4 +103,22 @@ func TestKnownBugUnstartedDependentDelaysTransferFromOnePeer(t *testing.T) {
 	stopped.Restart()
 	s.requireApplied(transaction)
 	require.ExpectFailure(t, violation, "no receipt within 30 s")
+}
+
+// All peers are up. The executor has every block, but cannot show that the dependent has passed its base.
+func TestKnownBugUnstartedDependentKeepsRebuiltExecutorUnready(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, sim.NewTopology(1, 0, 1, 0, "a+b+c", "a+b"))
+	rebuilt := s.GetNode(firstCluster.Executor(0))
+	all := s.startUnstartedDependent(rebuilt)
+	s.requireTrue(rebuilt.EraseDisk(), "%s exceeds the fault bound", rebuilt.ID)
+	rebuilt.Restart()
+	s.runFor(5 * time.Minute)
+	var violation error
+	if !rebuilt.GetStatus().Ready {
+		violation = errors.New(s.getStatus(rebuilt.ID, all).WaitingFor)
+	}
+	s.GetNode(firstCluster.Executor(2)).Crash(sim.KillProcess)
+	s.requireApplied(s.submitAdd(1, all, 0))
+	require.ExpectFailure(t, violation, "every shard and dependent")
 }

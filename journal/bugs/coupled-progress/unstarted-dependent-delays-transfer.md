@@ -16,3 +16,8 @@ The peers had installed the base before they knew that dependent, but the return
 **Workaround.** Start or replace the stopped executor. The wait also ends once the partner has started the dependent, and that has a checkpoint after the base.
 
 **Test.** `TestKnownBugUnstartedDependentDelaysTransferFromOnePeer`, which also requires the receipt after the stopped executor's return.
+
+## With all peers up
+
+The transfer then succeeds, and the executor signs results. But its readiness needs the same proof, so it reports not ready for as long as the partner has not started the dependent.
+Its status advises `cordon retention advance`, which cannot help. `TestKnownBugUnstartedDependentKeepsRebuiltExecutorUnready` shows five minutes of that.
