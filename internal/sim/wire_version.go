@@ -40,8 +40,9 @@ func (w *World) checkWireVersion(from *simnet.Host, to ledger.NodeID, message *w
 	if version == wire.CurrentVersion || !w.isHonest(from.GetID()) {
 		return
 	}
-	// Lanes need format 5, which a company approves only after its upgrade. The sender's last connection to a node may precede that upgrade.
-	if receiver := w.nodesByID[to]; receiver != nil && receiver.wireVersion == wire.CurrentVersion && (message.GetLane() != nil || message.GetBatches().GetInLane()) {
+	// A company approves a format only after its upgrade. The sender's last connection to a node may precede that upgrade.
+	receiver, c := w.nodesByID[to], w.monitor.findChain(ledger.CollectionID(message.Collection))
+	if receiver != nil && receiver.wireVersion == wire.CurrentVersion && c != nil && c.getTip().GetFormat().GetWireVersion() == wire.CurrentVersion {
 		return
 	}
 	// A faulty node of an earlier version can request a lane's status, and then gets it.
