@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -18,8 +19,10 @@ import (
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/submission"
 	"pinegate.example/cordon/internal/submission/submissiontest"
 	"pinegate.example/cordon/internal/transport/transporttest"
+	"pinegate.example/cordon/internal/wire"
 )
 
 func TestRequestInProgressEndsOnlyWithItsToken(t *testing.T) {
@@ -241,5 +244,28 @@ func TestGatewayTokenIsRefusedWhileItsFileIsAUsers(t *testing.T) {
 		if _, denial := f.authenticateToken(t.Context(), authorization); (denial != nil) != (tokenName == "gateway") || (err != nil) != (denial != nil) {
 			t.Errorf("with %s.token, the reload has the error %v, and the gateway's token the problem %v", tokenName, err, denial)
 		}
+	}
+}
+
+func TestWriteThatLosesItsRightsNamesThatCause(t *testing.T) {
+	cluster, tokenPath := submissiontest.StartCluster(t), filepath.Join(t.TempDir(), "token")
+	var isSent atomic.Bool
+	cluster.Intercept = func(opened *submission.Opened) wire.Reason {
+		if opened.Transactions[0].IsReadOnly() {
+			return wire.Reason_REASON_UNSPECIFIED
+		}
+		isSent.Store(true)
+		return wire.Reason_REASON_BLOCK_STEPS_EXHAUSTED // The SDK repeats the transaction.
+	}
+	g := require.Value(openGateway(t.Context(), Options{ProfilePath: cluster.WriteProfile(), TokenPath: tokenPath, Timeout: time.Hour}))
+	t.Cleanup(g.closeClient)
+	responses := make(chan *httptest.ResponseRecorder)
+	go func() { responses <- postBody(g, strings.NewReader(`[{"op":"put","key":"{t}","value":"v"}]`)) }()
+	transporttest.WaitUntil(t, "the transaction is sent", isSent.Load)
+	require.NoError(t, os.Remove(tokenPath))
+	require.NoError(t, g.reloaders[0].reload())
+	response := <-responses
+	if body := response.Body.String(); response.Code != http.StatusGatewayTimeout || !strings.Contains(body, "Bearer TOKEN") || strings.Contains(body, "timeout") {
+		t.Errorf("the write got %s, expected status 504 with the loss of its token as the cause", body)
 	}
 }

@@ -82,6 +82,11 @@ func (e *exchange) runHandler(route *route) error {
 	// The server writes an unsent header and a stream's last chunk after the handler has returned.
 	defer renewWriteDeadline(e.writer)
 	err := route.handle(e)
+	if denial, isDenied := errors.AsType[*problem](context.Cause(e.ctx)); isDenied {
+		if failure, isProblem := errors.AsType[*problem](err); isProblem && failure.Code == codeUnknownOutcome.name {
+			failure.Detail = "the gateway stopped waiting for the receipt: " + denial.Detail + ". It may have applied; an unchanged repetition finds out without applying it twice"
+		}
+	}
 	if errors.Is(err, context.Canceled) {
 		return cmp.Or(context.Cause(e.ctx), err)
 	}

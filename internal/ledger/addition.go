@@ -25,6 +25,8 @@ type Addition struct {
 	// Approvers is ascending, and not empty.
 	Approvers []CompanyID
 	Seat      *wire.Seat
+	// AuthorityEpoch is that of the new member's authority key. The log never trusts an earlier one.
+	AuthorityEpoch uint32
 }
 
 // GetCompany returns the new member.
@@ -43,7 +45,8 @@ func (h *Header) IsJoining(company CompanyID) bool {
 
 // EncodeChange returns the change that adds the member to collection, with the key of rotation.
 func (a *Addition) EncodeChange(collection CollectionID, rotation *wire.Change) *wire.Change {
-	return encodeExtendedChange(collection, rotation, &wire.ChangeExtension{Addition: &wire.Addition{Approvers: encodeCompanies(a.Approvers), Seat: a.Seat}})
+	addition := &wire.Addition{Approvers: encodeCompanies(a.Approvers), Seat: a.Seat, AuthorityEpoch: a.AuthorityEpoch}
+	return encodeExtendedChange(collection, rotation, &wire.ChangeExtension{Addition: addition})
 }
 
 // GetAddition returns nil unless c, which may be nil, adds a member.
@@ -59,7 +62,10 @@ func (c *Change) parseAddition(encoded *wire.Addition) error {
 	if company := encoded.Seat.GetCompany(); err == nil && (company == 0 || company > MaxCompanyID || c.KeyEpoch == 0 || c.membership != nil) {
 		return errors.New("addition must have the seat of a company, must rotate the key, and must remove no member")
 	}
-	c.addition = &Addition{approvers, encoded.Seat}
+	if encoded.AuthorityEpoch > MaxAuthorityEpoch {
+		return fmt.Errorf("addition has authority epoch %d, which exceeds %d", encoded.AuthorityEpoch, MaxAuthorityEpoch)
+	}
+	c.addition = &Addition{approvers, encoded.Seat, encoded.AuthorityEpoch}
 	return err
 }
 
@@ -67,7 +73,7 @@ func (c *Change) parseAddition(encoded *wire.Addition) error {
 // Execution in a collection of format 1 reads old block records, which the new member would lack.
 func (a *Addition) isApplicable(parent *Header) bool {
 	return !parent.HasOneSeat() && parent.GetRules().HasMembershipChanges && parent.collection.Format != Format1 &&
-		len(parent.Membership.GetAddedMembers()) < MaxAddedMemberCount &&
+		len(parent.Membership.GetAddedMembers()) < MaxAddedMemberCount && (a.AuthorityEpoch == 0 || parent.GetRules().RotatesAuthorities) &&
 		parent.findSeatIndex(a.GetCompany()) < 0 && slices.Equal(a.Approvers, parent.ListMembers())
 }
 

@@ -131,6 +131,10 @@ func (c *Change) isAuthorityApplicable(parent *Header) bool {
 // deriveAuthorityEpochs returns those of a child of parent that carries change, which may be nil.
 func deriveAuthorityEpochs(parent *Header, change *Change) AuthorityEpochs {
 	epochs := parent.GetAuthorityEpochs()
+	if addition := change.GetAddition(); addition != nil && addition.AuthorityEpoch > 0 {
+		added := &wire.AuthorityEpoch{Company: addition.Seat.Company, Epoch: addition.AuthorityEpoch, FirstTrustedEpoch: addition.AuthorityEpoch}
+		return append(slices.Clone(epochs), added).sortByCompany()
+	}
 	if !change.IsAuthorityChange() {
 		return epochs
 	}
@@ -146,8 +150,12 @@ func deriveAuthorityEpochs(parent *Header, change *Change) AuthorityEpochs {
 		}
 		epochs = append(slices.DeleteFunc(epochs, func(other *wire.AuthorityEpoch) bool { return other == held }), next)
 	}
-	slices.SortFunc(epochs, func(a, b *wire.AuthorityEpoch) int { return cmp.Compare(a.Company, b.Company) })
-	return epochs
+	return epochs.sortByCompany()
+}
+
+func (e AuthorityEpochs) sortByCompany() AuthorityEpochs {
+	slices.SortFunc(e, func(a, b *wire.AuthorityEpoch) int { return cmp.Compare(a.Company, b.Company) })
+	return e
 }
 
 // allowsLaterKey reports whether a key that the log has not adopted may approve c. A company erases its earlier key, and needs

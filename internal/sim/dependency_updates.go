@@ -25,7 +25,7 @@ func (o *Operator) ReissueProfiles() error {
 		if c.Company != o.Member.GetID() {
 			continue
 		}
-		if err := c.reissueProfile(); err != nil {
+		if err := c.ReissueProfile(); err != nil {
 			return err
 		}
 	}
@@ -40,7 +40,8 @@ func (o *Operator) ReissueProfiles() error {
 	return nil
 }
 
-func (c *Client) reissueProfile() error {
+// ReissueProfile gives the client a profile from its operator's current configuration.
+func (c *Client) ReissueProfile() error {
 	o := c.world.GetOperator(c.Company)
 	profile, err := o.Member.BuildClientProfile(o.Environment, provision.ClientSpec{Name: fmt.Sprintf("client%d", c.Index)}, getUnusedAddress)
 	if err == nil {

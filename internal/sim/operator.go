@@ -24,6 +24,8 @@ type Operator struct {
 	world *World
 	// steps holds what remains of the updates, in order.
 	steps []func()
+	// firstTrustedEpoch is the authority epoch at the last call of RetireAuthority.
+	firstTrustedEpoch uint32
 }
 
 func newOperators(w *World) (operators []*Operator) {

@@ -1263,10 +1263,12 @@ func (x *AuthorityChange) GetIsRetirement() bool {
 type Addition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// All earlier members, ascending.
-	Approvers     []uint32 `protobuf:"varint,1,rep,packed,name=approvers,proto3" json:"approvers,omitempty"`
-	Seat          *Seat    `protobuf:"bytes,2,opt,name=seat,proto3" json:"seat,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Approvers []uint32 `protobuf:"varint,1,rep,packed,name=approvers,proto3" json:"approvers,omitempty"`
+	Seat      *Seat    `protobuf:"bytes,2,opt,name=seat,proto3" json:"seat,omitempty"`
+	// The new member's only trusted authority epoch in the join block. It is zero before format 5.
+	AuthorityEpoch uint32 `protobuf:"varint,3,opt,name=authority_epoch,json=authorityEpoch,proto3" json:"authority_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Addition) Reset() {
@@ -1311,6 +1313,13 @@ func (x *Addition) GetSeat() *Seat {
 		return x.Seat
 	}
 	return nil
+}
+
+func (x *Addition) GetAuthorityEpoch() uint32 {
+	if x != nil {
+		return x.AuthorityEpoch
+	}
+	return 0
 }
 
 // MembershipChange removes members or closes a collection. It also raises the format to that of its Change.
@@ -3823,10 +3832,11 @@ const file_cordon_v1_config_proto_rawDesc = "" +
 	"\x06epochs\x18\x01 \x03(\v2\x19.cordon.v1.AuthorityEpochR\x06epochs\x12\x1f\n" +
 	"\vkeys_digest\x18\x02 \x01(\fR\n" +
 	"keysDigest\x12#\n" +
-	"\ris_retirement\x18\x03 \x01(\bR\fisRetirement\"M\n" +
+	"\ris_retirement\x18\x03 \x01(\bR\fisRetirement\"v\n" +
 	"\bAddition\x12\x1c\n" +
 	"\tapprovers\x18\x01 \x03(\rR\tapprovers\x12#\n" +
-	"\x04seat\x18\x02 \x01(\v2\x0f.cordon.v1.SeatR\x04seat\"H\n" +
+	"\x04seat\x18\x02 \x01(\v2\x0f.cordon.v1.SeatR\x04seat\x12'\n" +
+	"\x0fauthority_epoch\x18\x03 \x01(\rR\x0eauthorityEpoch\"H\n" +
 	"\x10MembershipChange\x12\x1c\n" +
 	"\tapprovers\x18\x01 \x03(\rR\tapprovers\x12\x16\n" +
 	"\x06closes\x18\x02 \x01(\bR\x06closes\"`\n" +

@@ -1137,6 +1137,11 @@ func (m *Addition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AuthorityEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AuthorityEpoch))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Seat != nil {
 		size, err := m.Seat.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3904,6 +3909,9 @@ func (m *Addition) SizeVT() (n int) {
 	if m.Seat != nil {
 		l = m.Seat.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AuthorityEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AuthorityEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7809,6 +7817,25 @@ func (m *Addition) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuthorityEpoch", wireType)
+			}
+			m.AuthorityEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuthorityEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16774,6 +16801,25 @@ func (m *Addition) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuthorityEpoch", wireType)
+			}
+			m.AuthorityEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuthorityEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -135,7 +135,7 @@ func (d *Directory) buildOffer(collection provision.Collection, seat int, format
 	if !slices.Equal(c.Offer.Members, members) {
 		c = &collectionState{Offer: offer{Members: members, Seat: ledger.BuildSeat(d.company.Manifest, seat)}}
 		// A repetition keeps the format too, since a partner may have signed the first offer.
-		c.Offer.Format, c.Offer.AuthorityEpoch = format, d.getAuthorityEpoch()
+		c.Offer.Format = format
 		// No orderer can be replaced during the founding.
 		if d.isFounded() {
 			if c.DelegationSeed, c.Offer.Seat.DelegationKey, err = crypto.GenerateSigningKey(d.env.Random); err != nil {
@@ -148,6 +148,7 @@ func (d *Directory) buildOffer(collection provision.Collection, seat int, format
 			}
 		}
 	}
+	c.Offer.AuthorityEpoch = d.getAuthorityEpoch()
 	// Another member may lack an abandoned collection.
 	known := slices.DeleteFunc(slices.Clone(spec.Collections), func(other provision.Collection) bool { return other.IsAbandoned })
 	c.Offer.Dependencies = slices.Sorted(slices.Values(provision.ListDependencies(collection, known)))
@@ -210,6 +211,8 @@ func (d *Directory) signCollection(name string, offersByPeer map[string]map[stri
 			return fmt.Errorf("%q chose shard %d as its seat, expected one of its own from 0 to %d, with its orderers' keys", member, other.Seat.GetShard(), d.state.Spec.ShardCount-1)
 		case other.AuthorityEpoch > ledger.GetAuthorityEpoch(d.getManifest(member).Company):
 			return fmt.Errorf("%q names authority epoch %d, which its manifest lacks", member, other.AuthorityEpoch)
+		case other.AuthorityEpoch < ledger.GetAuthorityEpoch(d.getManifest(member).Company) && !c.isSigned():
+			return fmt.Errorf("%q has replaced its authority key since its proposal; it must propose again", member)
 		case index == 0:
 			secret = other.Secret
 		}
@@ -266,7 +269,7 @@ func (d *Directory) Accept(exchangeDirectory string) ([]provision.Collection, er
 		}
 		descriptor, err := c.decodeDescriptor()
 		if err == nil {
-			err = d.checkCommittee(descriptor.Committee)
+			err = cmp.Or(d.checkCommittee(descriptor.Committee), d.checkAuthorityEpochs(c.Offer.Members, descriptor))
 		}
 		if err == nil && ledger.Format(descriptor.FormatVersion) >= ledger.Format2 {
 			err = d.checkUpdateKeys()
@@ -301,6 +304,18 @@ func (d *Directory) Accept(exchangeDirectory string) ([]provision.Collection, er
 		return nil, explainMissingFormatChange(err)
 	}
 	return pending, nil
+}
+
+// checkAuthorityEpochs refuses a descriptor that trusts a replaced authority key of one of members.
+func (d *Directory) checkAuthorityEpochs(members []string, descriptor *wire.Descriptor) error {
+	for _, member := range members {
+		manifest := d.getManifest(member).Company
+		if ledger.AuthorityEpochs(descriptor.AuthorityEpochs).Find(ledger.CompanyID(manifest.Id)).GetEpoch() < ledger.GetAuthorityEpoch(manifest) {
+			return fmt.Errorf("it was signed before %q replaced its authority key, and would trust the earlier one; rename the collection, and propose again; "+
+				"a member that has accepted it lists it as abandoned", member)
+		}
+	}
+	return nil
 }
 
 // replaceUnneededMessageKey verifies the accepted collections, and replaces the message key unless

@@ -1,7 +1,6 @@
 package company
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,29 +13,30 @@ import (
 	"pinegate.example/cordon/internal/require"
 )
 
+func (c ceremony) protectDirectory(identityPath, recoveryKeyPath string) {
+	c.runSteps("a", func(d *Directory) error {
+		_, err := d.Protect(Protection{Secrets: vault.Secrets{IdentityPath: identityPath}, RecoveryKeyPath: recoveryKeyPath})
+		return err
+	})
+}
+
 func TestNextRecoveryKeyAloneOpensRotatedDirectory(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)
-	protect := func(identityPath, recoveryKeyPath string) {
-		c.runSteps("a", func(d *Directory) error {
-			_, err := d.Protect(Protection{Secrets: vault.Secrets{IdentityPath: identityPath}, RecoveryKeyPath: recoveryKeyPath})
-			return err
-		})
-	}
 	// Without a terminal, a recovery key includes the operator's identity.
 	firstIdentity, earlierKey := filepath.Join(t.TempDir(), "identity"), filepath.Join(t.TempDir(), "earlier.key")
-	protect(firstIdentity, "")
+	c.protectDirectory(firstIdentity, "")
 	c.requireNoError(keybackup.CreateRecoveryKey(earlierKey, earlierKey+".pub", require.Value(os.ReadFile(firstIdentity))))
-	protect(firstIdentity, earlierKey)
+	c.protectDirectory(firstIdentity, earlierKey)
 	c.updateAndConfirm("pin", c.listNodes()...)
 
 	options := RotationOptions{RecoveryKeyPath: earlierKey, NextRecoveryKeyPath: c.createRecoveryKey()}
 	_, err := c.rotateAuthority("a", options)
 	c.requireError(err, "would not open the directory")
-	protect(firstIdentity, options.NextRecoveryKeyPath)
+	c.protectDirectory(firstIdentity, options.NextRecoveryKeyPath)
 	_, err = c.rotateAuthority("a", options)
 	c.requireError(err, "would still open the directory")
-	protect(filepath.Join(t.TempDir(), "identity"), options.NextRecoveryKeyPath)
+	c.protectDirectory(filepath.Join(t.TempDir(), "identity"), options.NextRecoveryKeyPath)
 	require.Value(c.rotateAuthority("a", options))
 }
 
@@ -50,6 +50,7 @@ func TestReissueFromCopyReportsOmittedCollections(t *testing.T) {
 	})
 	c.backUpDirectory()()
 	require.Value(c.rotateAuthority("a", RotationOptions{RecoveryKeyPath: recoveryKey}))
+	c.retireAuthority()
 	for _, isResumed := range []bool{false, true} {
 		c.runSteps("a", func(d *Directory) error {
 			if isResumed {
@@ -64,7 +65,7 @@ func TestReissueFromCopyReportsOmittedCollections(t *testing.T) {
 	}
 }
 
-func TestKnownBugRecoveredDirectoryWithFollowersHasNoOpenStep(t *testing.T) {
+func TestRecoveredDirectoryWithFollowersAsksForResumeClients(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)
 	c.runSteps("a", func(d *Directory) error {
@@ -72,9 +73,26 @@ func TestKnownBugRecoveredDirectoryWithFollowersHasNoOpenStep(t *testing.T) {
 		return nil
 	})
 	c.backUpDirectory()()
-	var violation error
 	if !c.hasNextStep("resume-clients") {
-		violation = errors.New("no step asks for resume-clients, without which no profile learns a collection")
+		t.Error("no step asks for resume-clients, without which no profile learns a collection")
 	}
-	require.ExpectFailure(t, violation, "no step asks")
+	if c.runSteps("a", (*Directory).ResumeClients); c.hasNextStep("resume-clients") {
+		t.Error("a step asks for resume-clients after that command")
+	}
+}
+
+func TestUnpinnedRotationRequiresThatOnlyItsKeyOpensDirectory(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	identity, nextKey := filepath.Join(t.TempDir(), "identity"), filepath.Join(t.TempDir(), "next.key")
+	c.protectDirectory(identity, c.createRecoveryKey())
+	c.requireNoError(keybackup.CreateRecoveryKey(nextKey, nextKey+".pub", require.Value(os.ReadFile(identity))))
+	options := RotationOptions{RecoveryKeyPath: nextKey, IsUnpinned: true}
+	_, err := c.rotateAuthority("a", options)
+	c.requireError(err, "is not the directory's recovery key")
+	c.protectDirectory(identity, nextKey)
+	_, err = c.rotateAuthority("a", options)
+	c.requireError(err, "may have a copy of the directory's identity")
+	c.protectDirectory(filepath.Join(t.TempDir(), "identity"), "")
+	require.Value(c.rotateAuthority("a", options))
 }

@@ -23,7 +23,7 @@ import (
 //
 //  1. After RotateAuthority, nodes trust both TLS authorities and keep their certificates. The logs adopt the new key.
 //  2. After RetireAuthority, nodes get certificates of the new one. The logs refuse the earlier keys' credentials.
-//  3. After another RetireAuthority, nodes trust only the new one.
+//  3. After FinishRotation or another RetireAuthority, nodes trust only the new one.
 
 var errNoAuthorityKey = errors.New(`this copy of the directory predates the company's current authority key; restore a later backup, or run "cordon company rotate-authority"`)
 
@@ -69,6 +69,9 @@ func (d *Directory) getSwitchedEpoch() uint32 {
 	return max(d.state.Rotation.SwitchedEpoch, d.company.Manifest.FirstTrustedEpoch)
 }
 
+// isInOverlap reports whether the profiles of a replaced authority key are still in use.
+func (d *Directory) isInOverlap() bool { return d.getSwitchedEpoch() < d.getAuthorityEpoch() }
+
 // RotateAuthority generates a new authority key and TLS authority, erases the earlier ones, and returns the new fingerprint. It signs nothing with those.
 func (d *Directory) RotateAuthority(options RotationOptions) (fingerprint string, _ error) {
 	pinnedKey, pin, err := d.loadPinnedKey(options.RecoveryKeyPath)
@@ -110,7 +113,7 @@ func (d *Directory) RotateAuthority(options RotationOptions) (fingerprint string
 	if err := errors.Join(d.loadCompany(), d.signApprovalsAgain(member), d.generateMessageKey()); err != nil {
 		return "", err
 	}
-	return d.state.Manifest.computeFingerprint(), d.PublishManifest(options.ExchangeDirectory)
+	return d.state.Manifest.computeFingerprint(), cmp.Or(d.setExchangeDirectory(options.ExchangeDirectory), d.PublishManifest(options.ExchangeDirectory))
 }
 
 func (d *Directory) checkRotation(options RotationOptions, pin []byte) (*provision.Member, error) {
@@ -123,7 +126,7 @@ func (d *Directory) checkRotation(options RotationOptions, pin []byte) (*provisi
 		return nil, err
 	case d.getAuthorityEpoch() >= ledger.MaxAuthorityEpoch:
 		return nil, fmt.Errorf("the company has reached the limit of %d rotations", ledger.MaxAuthorityEpoch)
-	case d.hasAuthorityKey() && d.state.Revision < d.state.Rotation.Revision && d.getSwitchedEpoch() < d.getAuthorityEpoch() && !options.IsAfterTheft:
+	case d.hasAuthorityKey() && d.state.Revision < d.state.Rotation.Revision && d.isInOverlap() && !options.IsAfterTheft:
 		return nil, errors.New(`the authority key is already replaced, so update the nodes; "cordon company manifest" prints the fingerprint again`)
 	}
 	if err := cmp.Or(d.checkLaterRevisions(), d.checkNoReplacement(), d.requireShareSwitch(0)); err != nil {
@@ -286,10 +289,15 @@ func (d *Directory) checkRotationStep() error {
 		return err
 	}
 	if behind := d.listUnconfirmedNodes(member.Parameters.ListCompanyNodes(member.GetID()), d.state.Rotation.Revision); len(behind) > 0 {
-		return fmt.Errorf("update %s, and confirm their states", d.formatNodeNames(behind))
+		err = fmt.Errorf("update %s, and confirm their states", d.formatNodeNames(behind))
 	}
+	return errors.Join(err, d.checkAdoptions(member.Directory.Collections))
+}
+
+// checkAdoptions requires confirmed states in which the logs of collections have adopted the current authority key.
+func (d *Directory) checkAdoptions(collections []*ledger.Collection) error {
 	var names []string
-	for _, collection := range member.Directory.Collections {
+	for _, collection := range collections {
 		hasAdopted := func(state nodestate.Collection) bool { return state.AuthorityEpoch >= d.getAuthorityEpoch() }
 		if (!collection.IsAbandoned || d.mayHaveStarted(collection.Name)) && !d.isConfirmedByOrderers(collection.ID, hasAdopted) {
 			names = append(names, collection.Name)
@@ -297,22 +305,64 @@ func (d *Directory) checkRotationStep() error {
 	}
 	if len(names) > 0 {
 		return fmt.Errorf(`no confirmed state shows the new key in %q; once their other members have run "cordon company add-peer --replace-keys" and updated their nodes, `+
-			"confirm the orderers' states again", names)
+			`run "cordon fleet states" on the orderers' operator host, and "cordon company confirm"`, names)
 	}
 	return nil
 }
 
-// describeRotationStep returns the next step of an unfinished rotation, or "".
+// checkProfileAdoptions refuses profile, which has the current authority key, while one of its collections would refuse that.
+func (d *Directory) checkProfileAdoptions(member *provision.Member, profile *wire.ClientProfile) error {
+	if !d.isInOverlap() {
+		return nil
+	}
+	credentials, err := member.VerifyCredentials(profile)
+	if err != nil {
+		return err
+	}
+	var collections []*ledger.Collection
+	for _, credential := range credentials {
+		collections = append(collections, member.Directory.FindCollection(ledger.CollectionID(credential.Collection)))
+	}
+	return d.requireConfirmation(func() error { return d.checkAdoptions(collections) })
+}
+
+// canFinishRotation reports whether every node has confirmed a certificate of the current TLS authority, and still trusts an earlier one.
+func (d *Directory) canFinishRotation() bool {
+	return d.company.Manifest.FirstTrustedEpoch < d.getAuthorityEpoch() && !d.isInOverlap() && d.checkCurrent() == nil && d.checkRotationStep() == nil
+}
+
+// FinishRotation starts the last step of a rotation if the nodes are ready for it, and reports whether it has.
+// It writes the manifest without the earlier TLS authority to exchangeDirectory or, if that is empty, to the last one.
+func (d *Directory) FinishRotation(exchangeDirectory string) (isFinished bool, _ error) {
+	if !d.canFinishRotation() {
+		return false, nil
+	}
+	if _, err := d.RetireAuthority(false); err != nil {
+		return false, err
+	}
+	if err := d.PublishManifest(cmp.Or(exchangeDirectory, d.state.ExchangeDirectory)); err != nil {
+		d.warnings = append(d.warnings, fmt.Sprintf(`wrote no new manifest, so run "cordon company manifest": %v`, err))
+	}
+	return true, nil
+}
+
+// describeRotationStep returns the next step of an unfinished rotation, or "" if there is none before an update that ListNextSteps names.
 func (d *Directory) describeRotationStep() string {
+	if d.company.Manifest.FirstTrustedEpoch == d.getAuthorityEpoch() {
+		return ""
+	}
+	const prefix = "to continue the rotation of the authority key, "
 	switch err := d.checkRotationStep(); {
-	case d.company.Manifest.FirstTrustedEpoch == d.getAuthorityEpoch():
+	case d.state.Revision < d.state.Rotation.Revision:
+		return prefix + `run "cordon company update"`
+	case len(d.listUnconfirmedNodes(d.company.Parameters.ListCompanyNodes(d.company.GetID()), d.state.Rotation.Revision)) > 0:
 		return ""
 	case err != nil:
-		return "to continue the rotation of the authority key: " + err.Error()
-	case d.getSwitchedEpoch() < d.getAuthorityEpoch():
-		return `reissue every client profile and the operator hosts' files, and then run "cordon company retire-authority"`
+		return prefix + "wait for the partners: " + err.Error()
+	case d.isInOverlap():
+		return prefix + `run "cordon client reissue" for every profile and "cordon operator issue", hand out those files, and then run "cordon company retire-authority"`
 	default:
-		return `run "cordon company retire-authority" again, so that the nodes refuse the earlier certificates`
+		return prefix + `run "cordon company update", after which the nodes refuse the earlier certificates`
 	}
 }
 

@@ -3,7 +3,6 @@ package company
 import (
 	"bytes"
 	"math"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -246,6 +245,7 @@ func TestReissueAfterRotationTrustsOnlyTheRecord(t *testing.T) {
 		return config.SaveClientProfile(original.path, original.ClientProfile)
 	})
 	require.Value(c.rotateAuthority("a", RotationOptions{RecoveryKeyPath: recoveryKey}))
+	c.retireAuthority()
 	c.runSteps("a", func(d *Directory) error {
 		reissued := c.reissueProfile(d, original)
 		reissued.credential.NotBefore = original.credential.NotBefore
@@ -289,19 +289,25 @@ func TestOneOrderersStateDoesNotConfirmFormat(t *testing.T) {
 	require.Value(c.rotateAuthority("a", options))
 }
 
+// confirmAdoptions confirms states in which the named collections have adopted authority epoch 1.
+func (c ceremony) confirmAdoptions(names ...string) {
+	directory := require.Value(ledger.NewDirectory(c.readConfig(firstOrderer).Directory, crypto.NewSuite()))
+	c.confirmRunningNodes(func(state *nodestate.State) {
+		state.Collections = nil
+		for _, name := range names {
+			state.Collections = append(state.Collections, nodestate.Collection{ID: directory.ComputeCollectionID(name), IsStarted: true, Format: ledger.Format5, AuthorityEpoch: 1})
+		}
+	}, c.listNodes()...)
+}
+
+// The update's directory keeps the states of stopped nodes, which are older than the confirmed ones.
 func TestRetirementWaitsForCollectionWithoutBlocks(t *testing.T) {
 	t.Parallel()
 	c, recoveryKey := startPinnedCeremony(t)
 	require.Value(c.rotateAuthority("a", RotationOptions{RecoveryKeyPath: recoveryKey}))
 	c.updateNodes("first", c.listNodes()...)
-	c.requireNoError(os.RemoveAll(filepath.Join(c.root, "first"))) // A refused step would confirm its states of stopped nodes.
-	directory := require.Value(ledger.NewDirectory(c.readConfig(firstOrderer).Directory, crypto.NewSuite()))
 	retireAfter := func(adopted ...string) error {
-		c.confirmRunningNodes(func(state *nodestate.State) {
-			for _, name := range adopted {
-				state.Collections = append(state.Collections, nodestate.Collection{ID: directory.ComputeCollectionID(name), IsStarted: true, Format: ledger.Format5, AuthorityEpoch: 1})
-			}
-		}, c.listNodes()...)
+		c.confirmAdoptions(adopted...)
 		return c.runStep("a", func(d *Directory) error {
 			_, err := d.RetireAuthority(false)
 			return err

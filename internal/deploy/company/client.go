@@ -50,6 +50,9 @@ func (d *Directory) IssueClient(client provision.ClientSpec, outputPath string) 
 	if err != nil {
 		return err
 	}
+	if err := d.checkProfileAdoptions(member, profile); err != nil {
+		d.warnings = append(d.warnings, fmt.Sprintf("a collection refuses this profile until it has adopted the new authority key: %v", err))
+	}
 	// The record comes first, so that no profile exists that cannot be revoked by name.
 	if err := d.recordClient(client, profile); err != nil {
 		return err

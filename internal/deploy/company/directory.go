@@ -63,6 +63,8 @@ type state struct {
 	Rotation     authorityRotation `json:"authority_rotation,omitzero"`
 	// RecoveryPublicKey is that of the recovery key that opens the directory, if any.
 	RecoveryPublicKey []byte `json:"recovery_public_key,omitempty"`
+	// ExposedRecipient is that of the directory's identity when Protect replaced the recovery key, whose file may have a copy of that identity.
+	ExposedRecipient string `json:"exposed_recipient,omitempty"`
 	// Accept replaces MessageSecret, after which nobody can decrypt the earlier messages to this company.
 	MessageSecret []byte `json:"message_secret"`
 	// BackupMessageSecret is the MessageSecret that RecoverState replaced, unless it could decrypt an issued key.

@@ -90,6 +90,16 @@ func (d *Directory) hasAllRevocations() (bool, error) {
 	return isOriginal && !d.hasSuspendedClients(), err
 }
 
+// isWithholdingSupplements reports whether the directory has followers, and gives them no further credentials until ResumeClients.
+func (d *Directory) isWithholdingSupplements() (bool, error) {
+	hasAllRevocations, err := d.hasAllRevocations()
+	if err != nil || hasAllRevocations {
+		return false, err
+	}
+	clients, err := d.ListClients()
+	return slices.ContainsFunc(clients, func(client IssuedClient) bool { return client.IsFollower(d.env.Now) }), err
+}
+
 // recordOrdererMoves adds to state.OrdererMoves those of orderers that have another address in the manifest.
 func (d *Directory) recordOrdererMoves(orderers []*wire.Endpoint) {
 	for _, endpoint := range orderers {
@@ -103,7 +113,7 @@ func (d *Directory) recordOrdererMoves(orderers []*wire.Endpoint) {
 // buildSupplements returns those of the current revision, or nil while the orderers may return to v0.4.0.
 // It also returns nil while the profiles of a replaced authority key are in use, so that the orderers keep those profiles' supplements.
 func (d *Directory) buildSupplements(member *provision.Member) (*wire.SupplementSet, error) {
-	if member.GetApprovedFormat() < ledger.Format5 || d.getSwitchedEpoch() < d.getAuthorityEpoch() {
+	if member.GetApprovedFormat() < ledger.Format5 || d.isInOverlap() {
 		return nil, nil
 	}
 	authority, signerErr := d.newAuthoritySigner()

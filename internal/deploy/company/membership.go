@@ -64,6 +64,8 @@ type membershipKey struct {
 	Approvers []ledger.CompanyID     `json:"approvers"`
 	Secret    *wire.CollectionSecret `json:"secret"`
 	AddedSeat *wire.Seat             `json:"added_seat,omitempty"`
+	// AddedAuthorityEpoch is ledger.Addition.AuthorityEpoch.
+	AddedAuthorityEpoch uint32 `json:"added_authority_epoch,omitempty"`
 }
 
 func (d *Directory) planMembershipChange(options MembershipOptions, closes bool) (plan MembershipPlan, err error) {
@@ -238,7 +240,8 @@ func (d *Directory) sendMembershipKey(plan MembershipPlan, options MembershipOpt
 	d.state.UnwrittenMessages = map[string]message{}
 	key, recipients := membershipKey{Approvers: plan.change.Approvers, Secret: secret}, plan.OtherApprovers
 	if plan.addition != nil {
-		key.AddedSeat, recipients = plan.addition.Seat, append(slices.Clip(recipients), options.AddedMember)
+		key.AddedSeat, key.AddedAuthorityEpoch = plan.addition.Seat, plan.addition.AuthorityEpoch
+		recipients = append(slices.Clip(recipients), options.AddedMember)
 	}
 	for _, peer := range recipients {
 		if !options.NeedsNewKey && !durable.IsAbsent(filepath.Join(options.ExchangeDirectory, formatMembershipKeyName(plan.collection.ID, peer, d.getName()))) {
@@ -280,7 +283,7 @@ func (d *Directory) acceptMembershipKey(plan MembershipPlan, options MembershipO
 			ledger.CompanyID(key.AddedSeat.GetCompany()) != d.state.Spec.GetCompanyID(options.AddedMember) {
 			return fmt.Errorf("%q changes other members of collection %q than this command", options.Sender, plan.collection.Name)
 		}
-		if plan.addition != nil && !proto.Equal(key.AddedSeat, plan.addition.Seat) {
+		if plan.addition != nil && (!proto.Equal(key.AddedSeat, plan.addition.Seat) || key.AddedAuthorityEpoch != plan.addition.AuthorityEpoch) {
 			return fmt.Errorf("%q has another manifest of %q; put the latest one in both exchange directories, and let it pass --new-key", options.Sender, options.AddedMember)
 		}
 		if err := cmp.Or(plan.member.CheckKeyEpoch(plan.collection, key.Secret), d.checkUnreserved(plan.collection.Name, key.Secret.KeyEpoch)); err != nil {

@@ -31,7 +31,7 @@ func (d *Directory) ConfirmStates(paths []string) (nodeCount int, _ error) {
 		err = d.recordLaterRevisions(files)
 	}
 	if err == nil {
-		nodeCount, err = d.storeStates(files)
+		nodeCount, err = d.storeStates(files, false)
 	}
 	if err != nil {
 		return 0, err
@@ -39,12 +39,13 @@ func (d *Directory) ConfirmStates(paths []string) (nodeCount int, _ error) {
 	return nodeCount, d.saveState()
 }
 
-func (d *Directory) storeStates(files []string) (nodeCount int, _ error) {
+// storeStates keeps the latest of a node's states in files. With needsLaterRevision, it replaces no confirmed state of the same revision, which may be newer.
+func (d *Directory) storeStates(files []string, needsLaterRevision bool) (nodeCount int, _ error) {
 	member, err := d.join()
 	if err != nil {
 		return 0, err
 	}
-	isStored := map[ledger.NodeID]bool{}
+	writtenAtByNode := map[ledger.NodeID]int64{}
 	for _, path := range files {
 		state, err := nodestate.Load(path, member.Directory)
 		stored, found := d.findNodeState(state.Node)
@@ -63,6 +64,8 @@ func (d *Directory) storeStates(files []string) (nodeCount int, _ error) {
 		case found && state.Revision < stored.Revision:
 			d.warnings = append(d.warnings, fmt.Sprintf("ignored %s, since its node has confirmed the later revision %d", path, stored.Revision))
 			continue
+		case found && state.Revision == stored.Revision && (needsLaterRevision || state.WrittenAt < writtenAtByNode[state.Node]):
+			continue
 		}
 		if err := errors.Join(d.adoptUpdateKey(state), d.adoptEnvelopeKey(state)); err != nil {
 			return 0, fmt.Errorf("%s: %w", path, err)
@@ -72,9 +75,9 @@ func (d *Directory) storeStates(files []string) (nodeCount int, _ error) {
 		if state.IsRunning {
 			d.refuseKeys(member.Directory.FindCompany(member.GetID()).GetKeyGeneration(state.Node))
 		}
-		isStored[state.Node] = true
+		writtenAtByNode[state.Node] = state.WrittenAt
 	}
-	return len(isStored), nil
+	return len(writtenAtByNode), nil
 }
 
 // refuseKeys makes later updates refuse at least the first keyCount retired orderer keys.

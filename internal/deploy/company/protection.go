@@ -1,6 +1,7 @@
 package company
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -76,12 +77,27 @@ func (d *Directory) opensWith(path string) bool {
 func (d *Directory) checkRecoveryKeyChange(options RotationOptions) error {
 	const remedy = `first run "cordon company protect --secret-key %s" with a new passphrase or --new-identity`
 	switch earlier, next := options.RecoveryKeyPath, options.NextRecoveryKeyPath; {
-	case next == "" || !d.IsEncrypted():
+	case !d.IsEncrypted() || next == "" && !options.IsUnpinned:
 		return nil
+	case next == "":
+		return d.checkSoleRecoveryKey(earlier, fmt.Sprintf(remedy, earlier))
 	case !d.opensWith(next):
 		return fmt.Errorf("nothing was changed, because %s would not open the directory or its backups; "+remedy, next, next)
 	case d.opensWith(earlier):
 		return fmt.Errorf("nothing was changed, because %s would still open the directory, and so its new keys; "+remedy, earlier, next)
+	}
+	return nil
+}
+
+// checkSoleRecoveryKey requires that no other recovery key than the one at path, such as a lost one, opens the directory.
+func (d *Directory) checkSoleRecoveryKey(path, remedy string) error {
+	switch recoveryKey, err := keybackup.LoadRecoveryKey(path); {
+	case err != nil:
+		return err
+	case !bytes.Equal(recoveryKey.PublicKey, d.state.RecoveryPublicKey):
+		return fmt.Errorf("nothing was changed, because %s is not the directory's recovery key; %s", path, remedy)
+	case d.state.ExposedRecipient != "" && d.state.ExposedRecipient == d.vaultKey.GetRecipient():
+		return fmt.Errorf("nothing was changed, because the earlier recovery key may have a copy of the directory's identity; %s", remedy)
 	}
 	return nil
 }
@@ -122,6 +138,9 @@ func (d *Directory) setProtection(protection Protection) (err error) {
 		recoveryKey, err := keybackup.LoadRecoveryKey(protection.RecoveryKeyPath)
 		if err != nil {
 			return err
+		}
+		if d.IsEncrypted() && len(d.state.RecoveryPublicKey) > 0 && !bytes.Equal(recoveryKey.PublicKey, d.state.RecoveryPublicKey) {
+			d.state.ExposedRecipient = d.vaultKey.GetRecipient()
 		}
 		d.state.RecoveryPublicKey = recoveryKey.PublicKey
 		if err := d.pinRecoveryKey(protection.RecoveryKeyPath); err != nil {

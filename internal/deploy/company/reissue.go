@@ -63,6 +63,11 @@ func (d *Directory) ReissueClient(profilePath, newName, outputPath string) error
 		}
 		record.copyPermissions(&client)
 		profile, err = member.ReissueEarlierProfile(d.env, original, client, record.ExpiresAt.Unix(), addsCollections, d.findOrdererAddress)
+		if err == nil {
+			if err := d.checkProfileAdoptions(member, profile); err != nil {
+				return fmt.Errorf("%s is unchanged, because its collections may refuse a new one: %w", profilePath, err)
+			}
+		}
 	} else {
 		profile, err = member.ReissueClientProfile(d.env, original, client, addsCollections, d.findOrdererAddress)
 	}

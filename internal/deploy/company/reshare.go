@@ -30,6 +30,10 @@ func (d *Directory) ReplaceExecutors(options BundleOptions) error {
 	if err := d.requireShareSwitch(0); err != nil {
 		return err
 	}
+	if d.isInOverlap() {
+		return errors.New(`the profiles of the earlier authority key could not verify the cluster's next receipts; first continue the rotation through ` +
+			`"cordon company retire-authority", with --skip-checks if only a lost executor prevents that`)
+	}
 	member, err := d.joinForReshare()
 	if err != nil {
 		return err

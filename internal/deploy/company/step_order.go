@@ -34,14 +34,14 @@ type shareSwitch struct {
 	FaultBound int             `json:"fault_bound"`
 }
 
-// requireConfirmation returns the error of check. Before it fails, it confirms the states that are in the last update's directory.
+// requireConfirmation returns the error of check. Before it fails, it confirms the states of later revisions in the last update's directory.
 func (d *Directory) requireConfirmation(check func() error) error {
 	err := check()
 	if err == nil {
 		return nil
 	}
 	files, _ := nodestate.ListFiles([]string{d.state.UpdateDirectory}) // The operator may have moved it.
-	if _, err := d.storeStates(files); err != nil {
+	if _, err := d.storeStates(files, true); err != nil {
 		return err
 	}
 	return check()
@@ -191,6 +191,12 @@ func (d *Directory) ListNextSteps() (steps []string, _ error) {
 		"the authority key is stolen, so replace it", d.formatNodeNames(d.listOtherPins()))
 	addStep(d.describeRotationStep() != "", "%s", d.describeRotationStep())
 	addStep(d.hasSuspendedClients(), `repeat the revocations and purges that the restore may have lost, and then run "cordon company resume-clients"`)
+	isWithholding, err := d.isWithholdingSupplements()
+	if err != nil {
+		return nil, err
+	}
+	addStep(isWithholding && !d.hasSuspendedClients(), `no profile learns a collection from this copy of the directory; `+
+		`revoke each client that "cordon client list" wrongly shows as valid, and then run "cordon company resume-clients"`)
 	digest, err := d.computeIssuedDigest()
 	hasChange := d.state.IssuedDigest != nil && !slices.Equal(digest, d.state.IssuedDigest) || d.state.RevisionGap > 0 ||
 		d.hasUnissuedCollections() || slices.ContainsFunc(d.ListWithheldRotations(), WithheldRotation.IsConfirmed)

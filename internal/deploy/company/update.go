@@ -189,7 +189,7 @@ func (d *Directory) buildUpdate(member *provision.Member, plan *wiring.Plan, nod
 	if err != nil {
 		return nil, err
 	}
-	if nodeConfig.Revision = d.state.Revision; d.getSwitchedEpoch() < d.getAuthorityEpoch() {
+	if nodeConfig.Revision = d.state.Revision; d.isInOverlap() {
 		nodeConfig.Tls = nil // The node's peers may not trust the new TLS authority yet.
 	}
 	nodeConfig.CollectionSecrets = slices.DeleteFunc(nodeConfig.CollectionSecrets, func(secret *wire.CollectionSecret) bool {

@@ -63,7 +63,7 @@ func (m *Member) BuildAddition(collection *ledger.Collection, manifest *wire.Com
 		return nil, fmt.Errorf("collection %q has already gained %d members", collection.Name, ledger.MaxAddedMemberCount)
 	}
 	shard := int(uint64(collection.ID>>1) % uint64(m.Parameters.ShardCount))
-	return &ledger.Addition{Approvers: members, Seat: ledger.BuildSeat(manifest, shard)}, nil
+	return &ledger.Addition{Approvers: members, Seat: ledger.BuildSeat(manifest, shard), AuthorityEpoch: ledger.GetAuthorityEpoch(manifest)}, nil
 }
 
 // ApproveAddition is ApproveKeys for the key with which the company with manifest joins a collection.

@@ -61,6 +61,9 @@ func NewKey(secrets Secrets, directoryPath string, recoveryPublicKey []byte) (*K
 	return key, err
 }
 
+// GetRecipient returns that of the operator's identity, or "" for a passphrase.
+func (k *Key) GetRecipient() string { return k.slots.Recipient }
+
 // Describe tells the operator what opens the directory and its backups.
 func (k *Key) Describe() string {
 	secret := "its passphrase"

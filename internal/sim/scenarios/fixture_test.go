@@ -50,7 +50,11 @@ func runSeed(t *testing.T, seed uint64, topology sim.Topology, steps func(*scena
 }
 
 func newScenario(t *testing.T, seed uint64, topology sim.Topology) *scenario {
-	w, err := sim.NewWorld(seed, topology, sim.Options{})
+	return newScenarioWithOptions(t, seed, topology, sim.Options{})
+}
+
+func newScenarioWithOptions(t *testing.T, seed uint64, topology sim.Topology, options sim.Options) *scenario {
+	w, err := sim.NewWorld(seed, topology, options)
 	s := &scenario{World: w, t: t, delivered: map[ledger.CollectionID][]*ledger.Header{}}
 	s.requireNoError(err)
 	for _, collection := range w.Collections {
