@@ -145,6 +145,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [Signed updates, pushed by operator hosts](pushed-updates.md)
 - [Profiles that learn collections](supplements.md)
 - [Encrypting and rotating a company's keys](authority-keys.md)
+- [Shorter procedures](shorter-procedures.md)
 - [Steps that the company directory refuses](step-order.md)
 - [Upgrading one node at a time](rolling-upgrade.md)
 - [Freezing a format, and dropping old peers](frozen-formats.md)

@@ -40,4 +40,16 @@ Reading the code for what else the old key could block found four ways, each now
 
 What remains is in the manual: a change that a log commits under the old key before the adoption stays.
 
+## Gaps that testing found
+
+| Gap | Options | Choice |
+|---|---|---|
+| A collection that was proposed before a rotation started in epoch 0 | Take the epochs from the manifests at `sign`, which members may hold in different versions; or refuse | `sign` asks for a new proposal. `accept` refuses signed terms, since a member may have accepted them, and asks for another name |
+| An added company's earlier keys were trusted until an adoption and a retirement | Hold its clients back; or name the epoch in the addition | The addition names it (format 5). Its seat change then needs no adoption either |
+| A resharing during the overlap certified a release key that no earlier profile can verify | Keep the release key, which silently leaves stolen shares useful; or refuse | `replace-executor` waits for the first retirement |
+| `client reissue` replaced a working profile with one that a log refused | A warning; or a check of the confirmed states | The check, for the profile's own collections |
+| A voter with the approval of a removal, but not yet the approver's new key, logged that the leader's block was invalid, and complained | Name the signing epochs in the block; or abstain | It abstains. A forged removal then costs the leader timeout instead of an immediate complaint |
+
+My first scenario for that voter passed without the fix: a voter that also lacks the approval never enters the removal's terms.
+
 `TestAuthorityKeyRotation` increments two counters without a failure through the five updates of both companies. With a replay, a restore and a recovery, it takes 51 s on three shared cores.

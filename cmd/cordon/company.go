@@ -2,14 +2,17 @@ package main
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"pinegate.example/cordon/internal/deploy/company"
+	"pinegate.example/cordon/internal/deploy/keybackup"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/specfile"
 	"pinegate.example/cordon/internal/deploy/vault"
 	"pinegate.example/cordon/internal/deploy/wiring"
+	"pinegate.example/cordon/internal/storage/durable"
 )
 
 // newGroupCommand returns a command that only has subcommands, and fails for an unknown one.
@@ -61,6 +64,11 @@ func newCompanyInitCommand() *cobra.Command {
 		if err == nil && manifestPath != "" {
 			consortiumID, err = company.ReadConsortiumID(manifestPath)
 		}
+		if path := protection.RecoveryKeyPath; err == nil && path != "" && durable.IsAbsent(path) {
+			if err = keybackup.CreateRecoveryKey(path, strings.TrimSuffix(path, ".key")+".pub", nil); err == nil {
+				command.PrintErrf("Created the recovery key %s. Keep it offline, and apart from all backups.\n", path)
+			}
+		}
 		if err == nil {
 			protection.Secrets = getSecrets()
 			description, err = company.Initialize(path, spec, consortiumID, name, &protection)
@@ -78,6 +86,7 @@ func newCompanyInitCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("consortium", "join")
 	addRequiredFlag(command, &name, "name", "this company's `name`")
 	addRecoveryKeyFlag(command, &protection.RecoveryKeyPath)
+	command.Flag("secret-key").Usage += "; created if absent"
 	getSecrets = addSecretFlags(command)
 	return command
 }
@@ -145,7 +154,7 @@ func newBundleCommand() *cobra.Command {
 			return "", err
 		}
 		bundleCount, err := directory.WriteBundles(options)
-		return fmt.Sprintf("Bundles in %s: %d. They hold the only copy of their nodes' keys.", options.OutputDirectory, bundleCount), err
+		return fmt.Sprintf("Bundles in %s: %d. They hold their nodes' keys unencrypted. Next, on each machine: cordon node install", options.OutputDirectory, bundleCount), err
 	})
 	addRequiredFlag(command, &inventoryPath, "inventory", "the company's inventory `file`")
 	addRequiredFlag(command, &options.OutputDirectory, "output", "new `directory` for the bundles")

@@ -9,8 +9,15 @@ import (
 
 	"pinegate.example/cordon/internal/deploy/fleet"
 	"pinegate.example/cordon/internal/deploy/updater"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/monitor"
 )
+
+var stepsAfterPush = map[ledger.Role]string{
+	ledger.RoleExecutor: "push on the filters' hosts",
+	ledger.RoleFilter:   "push on the remaining filters' hosts, and then on the orderers'",
+	ledger.RoleOrderer:  `pass every host's directory to "cordon company confirm"`,
+}
 
 func newFleetCommand() *cobra.Command {
 	push := newOperatorHostCommand(&cobra.Command{
@@ -23,7 +30,7 @@ func newFleetCommand() *cobra.Command {
 		if err != nil {
 			return "", fmt.Errorf("%w\nNodes updated: %d. Repeat this command to continue", err, updatedCount)
 		}
-		return fmt.Sprintf("Nodes updated: %d. Their states are in %s, for \"cordon company confirm\".", updatedCount, directory), nil
+		return fmt.Sprintf("Nodes updated: %d. Their states are in %s. Next: %s", updatedCount, directory, stepsAfterPush[options.Sources[0].Node.Role()]), nil
 	})
 	var outputDirectory string
 	states := newOperatorHostCommand(&cobra.Command{

@@ -29,7 +29,7 @@ func newNodeCommand() *cobra.Command {
 	command.Flags().StringVar(&options.ConfigPath, "config", "", "the node's configuration `FILE`")
 	command.Flags().StringVar(&logLevel, "log-level", "info", "the lowest `LEVEL` that is logged: debug, info, warn or error")
 	command.Flags().BoolVar(&options.LogsJSON, "log-json", false, "log JSON objects instead of key=value pairs")
-	command.AddCommand(newApplyCommand(), newUpdaterCommand(), newNodeStateCommand(), newNodeReshareCommand(),
+	command.AddCommand(newInstallCommand(), newApplyCommand(), newUpdaterCommand(), newNodeStateCommand(), newNodeReshareCommand(),
 		newNodeBackupCommand(), newExportStateCommand(), newBackupKeysCommand(), newReportCommand(), newRestoreCommand(), newReplayCommand())
 	return command
 }

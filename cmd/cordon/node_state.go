@@ -37,27 +37,33 @@ func newNodeStateCommand() *cobra.Command {
 }
 
 func newConfirmCommand() (command *cobra.Command) {
-	const summary = "Verify and store the nodes' signed states, from files or directories"
+	const summary = "Verify and store the nodes' signed states, from files or directories, and list the open steps"
 	command = newDirectoryCommand("confirm STATES...", summary, func(directory *company.Directory) (string, error) {
 		nodeCount, err := directory.ConfirmStates(command.Flags().Args())
-		return fmt.Sprintf("Node states confirmed: %d.", nodeCount) + describeWithheldRotations(directory), err
+		if err != nil {
+			return "", err
+		}
+		text, err := describeNextSteps(directory)
+		return fmt.Sprintf("Node states confirmed: %d.\n%s", nodeCount, text), err
 	})
 	command.Args = cobra.MinimumNArgs(1)
 	return command
 }
 
 func newCompanyStatusCommand() *cobra.Command {
-	return newDirectoryCommand("status", "List the steps that are open, by the nodes' confirmed states", func(directory *company.Directory) (string, error) {
-		steps, err := directory.ListNextSteps()
-		if len(steps) == 0 {
-			return fmt.Sprintf("Revision %d. No step is open.", directory.GetRevision()), err
-		}
-		lines := []string{fmt.Sprintf("Revision %d. Next:", directory.GetRevision())}
-		for index, step := range steps {
-			lines = append(lines, fmt.Sprintf("%d. %s", index+1, step))
-		}
-		return strings.Join(lines, "\n") + describeWithheldRotations(directory), err
-	})
+	return newDirectoryCommand("status", "List the steps that are open, by the nodes' confirmed states", describeNextSteps)
+}
+
+func describeNextSteps(directory *company.Directory) (string, error) {
+	steps, err := directory.ListNextSteps()
+	lines := []string{fmt.Sprintf("Revision %d. Next:", directory.GetRevision())}
+	if len(steps) == 0 {
+		lines[0] = fmt.Sprintf("Revision %d. No step is open.", directory.GetRevision())
+	}
+	for index, step := range steps {
+		lines = append(lines, fmt.Sprintf("%d. %s", index+1, step))
+	}
+	return strings.Join(lines, "\n") + describeWithheldRotations(directory), err
 }
 
 // describeWithheldRotations returns a line, with a leading newline, for each group of rotations that need the same step.

@@ -22,7 +22,7 @@ func newReplaceExecutorCommand() *cobra.Command {
 			return "", err
 		}
 		transcriptPath := filepath.Join(options.OutputDirectory, company.TranscriptName)
-		return fmt.Sprintf("Install the bundle from %s, but do not start the node. Next, carry %s to each executor of its cluster: cordon node reshare",
+		return fmt.Sprintf("Next, run \"cordon node install\" with the bundle in %s. Then carry %s to each executor of its cluster: cordon node reshare",
 			options.OutputDirectory, transcriptPath), directory.ReplaceExecutors(options)
 	})
 	command.Flags().StringVar(&inventoryPath, "inventory", "", "the company's inventory `file`")
@@ -65,9 +65,7 @@ func newFinishReshareCommand() *cobra.Command {
 	var transcriptPath, outputDirectory string
 	const summary = "Verify a complete transcript, and write the updates with which the cluster accepts the new shares"
 	command := newDirectoryCommand("finish-reshare", summary, func(directory *company.Directory) (string, error) {
-		return fmt.Sprintf("Apply the updates in %s, and confirm the states. Then start the new executor and wait until it is ready. "+
-			"Last, to erase the old shares: cordon company update",
-			outputDirectory), directory.FinishReshare(transcriptPath, outputDirectory)
+		return fmt.Sprintf("Wrote the updates to %s. Next, on each operator host and the executors' first: cordon fleet push", outputDirectory), directory.FinishReshare(transcriptPath, outputDirectory)
 	})
 	addRequiredFlag(command, &transcriptPath, "transcript", "the transcript `file`")
 	addRequiredFlag(command, &outputDirectory, "output", "new `directory` for the updates")

@@ -30,10 +30,11 @@ func newReplaceNodeCommand() *cobra.Command {
 		}
 		needsUpdatesFirst, err := directory.ReplaceNode(options)
 		if needsUpdatesFirst {
-			return fmt.Sprintf("Wrote the bundle and the other nodes' updates to %s. Apply every update, and only then start the new machine.", options.OutputDirectory), err
+			return fmt.Sprintf("Wrote the bundle and the other nodes' updates to %s. Next: disconnect the old machine, and run \"cordon fleet push\" on each operator host. "+
+				"Only then install the new machine.", options.OutputDirectory), err
 		}
-		return fmt.Sprintf("Wrote the bundle and the other nodes' updates to %s. Stop the old machine, and start the new one. "+
-			"Apply every update, which retires the old certificate.", options.OutputDirectory), err
+		return fmt.Sprintf("Wrote the bundle and the other nodes' updates to %s. Next: disconnect the old machine, and run \"cordon node install\" on the new one. "+
+			"Then run \"cordon fleet push\" on each operator host, which retires the old certificate.", options.OutputDirectory), err
 	})
 	command.Flags().StringVar(&inventoryPath, "inventory", "", "the company's inventory `file`")
 	addRequiredFlag(command, &options.OutputDirectory, "output", "new `directory` for the bundle and the updates")

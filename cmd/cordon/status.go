@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"pinegate.example/cordon/internal/crypto"
 	"pinegate.example/cordon/internal/deploy/company"
 	"pinegate.example/cordon/internal/deploy/local"
-	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/monitor"
 )
@@ -92,20 +92,26 @@ func (f statusFlags) listSources() (sources []monitor.Source, err error) {
 func newOperatorCommand() *cobra.Command {
 	var inventoryPath string
 	var options company.OperatorOptions
-	issue := newDirectoryCommand("issue", "Write the certificate and Prometheus files of a host that monitors one tier", func(directory *company.Directory) (_ string, err error) {
-		if options.Inventory, err = wiring.LoadInventory(inventoryPath); err != nil {
+	issue := newDirectoryCommand("issue", "Write the certificate and Prometheus files of each operator host", func(directory *company.Directory) (_ string, err error) {
+		if options.Inventory, err = loadOptionalInventory(inventoryPath); err != nil {
 			return "", err
 		}
+		if options.Tier == "" && len(options.Shards) > 0 {
+			return "", errors.New("--shard needs --tier")
+		}
 		nodeCount, err := directory.IssueOperator(options)
+		if options.Tier == "" {
+			return fmt.Sprintf("Wrote %s, for %d nodes. Give each operator host only its own subdirectory, as its --operator.", options.OutputDirectory, nodeCount), err
+		}
 		return fmt.Sprintf("Wrote %s, for %d nodes.", options.OutputDirectory, nodeCount), err
 	})
-	addRequiredFlag(issue, &inventoryPath, "inventory", "the company's inventory `file`")
-	addRequiredFlag(issue, &options.Tier, "tier", "orderers, executors, or a `tier` of filters such as row0")
-	addRequiredFlag(issue, &options.OutputDirectory, "output", "new `directory` for the host's files")
+	issue.Flags().StringVar(&inventoryPath, "inventory", "", "the company's inventory `file` (default: the last one used)")
+	issue.Flags().StringVar(&options.Tier, "tier", "", "write only the files of this `tier`: orderers, executors, or filters such as row0")
+	addRequiredFlag(issue, &options.OutputDirectory, "output", "new `directory` for the files")
 	issue.Flags().IntSliceVar(&options.Shards, "shard", nil, "only the nodes of these `shards` (default: all)")
 	revoke := newDirectoryCommand("revoke", "Revoke all operator certificates issued so far", func(directory *company.Directory) (string, error) {
 		return "Each node refuses the earlier operator certificates from its next update on. " +
-			"Next: cordon operator issue, for each host that you keep, and cordon company update", directory.RevokeOperators()
+			"Next: cordon operator issue, and cordon company update", directory.RevokeOperators()
 	})
 	return newGroupCommand("operator", "Issue and revoke operator certificates", issue, revoke)
 }

@@ -24,9 +24,16 @@ func newUpdateCommand() *cobra.Command {
 		if options.Inventory, err = loadOptionalInventory(inventoryPath); err != nil {
 			return "", err
 		}
+		finishesRotation, err := directory.FinishRotation(options.ExchangeDirectory)
+		if err != nil {
+			return "", err
+		}
 		revision, err := directory.WriteUpdates(options)
-		return fmt.Sprintf("Wrote revision %d to %s. Next, on each operator host and the executors' first: cordon fleet push", revision, options.OutputDirectory) +
-			describeWithheldRotations(directory), err
+		text := fmt.Sprintf("Wrote revision %d to %s. Next, on each operator host and the executors' first: cordon fleet push", revision, options.OutputDirectory)
+		if finishesRotation {
+			text += "\n" + rotationEndText
+		}
+		return text + describeWithheldRotations(directory), err
 	})
 	addRequiredFlag(command, &options.OutputDirectory, "output", "new `directory` for the updates")
 	command.Flags().StringVar(&inventoryPath, "inventory", "", "the company's inventory `file`, if an address or a partner is new")

@@ -19,6 +19,7 @@ import (
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/crypto"
+	"pinegate.example/cordon/internal/deploy/keybackup"
 	"pinegate.example/cordon/internal/deploy/vault"
 	"pinegate.example/cordon/internal/keyring/keyringtest"
 	"pinegate.example/cordon/internal/ledger"
@@ -129,7 +130,6 @@ func TestCompaniesProvisionSeparatelyAndGetReceipts(t *testing.T) {
 	supplier := newOperator(t, root, "supplier", "{members: [maker-a, supplier]}, {members: [maker-b, supplier]}")
 	operators, fingerprints := []operator{maker, rival, supplier}, map[string]string{}
 	for _, o := range operators {
-		o.runDocumented("cordon backup create-key", "")
 		o.runDocumented("cordon company init", "")
 		o.runDocumented("cordon net plan", "")
 		fingerprints[o.company] = o.runDocumented("cordon company manifest", "")
@@ -160,12 +160,20 @@ func TestCompaniesProvisionSeparatelyAndGetReceipts(t *testing.T) {
 	checkRivalCollectionIsHidden(t, maker, supplier)
 
 	for _, o := range operators {
-		for path := range o.listConfigs() {
-			harness.StartCommand(t, nil, "node", "--config", path)
+		for path, nodeConfig := range o.listConfigs() {
+			name, machine := filepath.Base(filepath.Dir(path)), filepath.Join(root, fmt.Sprint(nodeConfig.Node))
+			o.runDocumented("cordon node install", "--root "+machine, "NODE="+name)
+			if backup := require.Value(keybackup.LoadNodeKeys(o.getPath("bundles", name+".keys"), o.getPath("recovery.key"))); !bytes.Equal(backup.SigningSeed, nodeConfig.SigningSeed) {
+				t.Errorf("the key backup of %s has another signing seed", name)
+			}
+			harness.StartCommand(t, nil, "node", "--config", filepath.Join(machine, "var/lib/cordon/config.json"))
 		}
 	}
 	maker.runDocumented("cordon put", "--timeout 2m")
-	maker.runDocumented("cordon operator issue", "")
+	if output := maker.runDocumented("cordon operator issue", ""); !strings.Contains(output, "for 11 nodes") {
+		t.Errorf("the operator hosts' files do not cover every node: %s", output)
+	}
+	require.NoError(t, os.Rename(maker.getPath("hosts", "orderers"), maker.getPath("monitoring")))
 	harness.WaitUntil(t, func() error {
 		// The command fails while an orderer is not ready.
 		output, err := exec.CommandContext(t.Context(), harness.BuildExecutable(t, harness.CordonPackage), "status", "--operator", maker.getPath("monitoring")).CombinedOutput()

@@ -53,7 +53,6 @@ func (f *operatedFleet) replaceFilter() local.Node {
 	for _, tier := range tiers {
 		f.expectPush("maker-"+tier, output, 0, "Nodes updated")
 	}
-	f.expectExit("maker-row0", 0, "States in", "fleet states --operator %s --output %s", f.getPath("maker-row0"), output)
 	if printed := f.runAs("maker", "company confirm %s", output); !strings.Contains(printed, "confirmed: 11") {
 		f.t.Errorf("after the replacement, the company directory printed %q", printed)
 	}

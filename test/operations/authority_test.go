@@ -136,11 +136,12 @@ func TestAuthorityKeyRotation(t *testing.T) {
 	load.waitForRounds(t)
 	load.current.Store(c.reissueClient("app"))
 	load.waitForRounds(t)
-	for range 2 {
-		c.runAs("maker", "company retire-authority")
-		c.updateNodes("maker")
+	c.runAs("maker", "company retire-authority")
+	c.updateNodes("maker")
+	if output := c.runAs("maker", "company status"); !strings.Contains(output, `run "cordon company update"`) {
+		t.Errorf("the status is %q, expected the last update of the rotation", output)
 	}
-	c.runAs("maker", "company manifest --exchange %s", exchange)
+	c.updateNodes("maker")
 	c.runAs("supplier", "company update --exchange %s --output %s", exchange, c.getPath("retirement"))
 	c.runCommand("dev apply --dir %s %s", c.Directory, c.getPath("retirement"))
 	c.confirmStates("maker")

@@ -9,6 +9,7 @@
 //	go test ./test/promises -v -timeout 30m -duration 5m -seed 2
 //
 // A longer run also performs the procedures of the operators' guide.
+// A second, short run replaces a company's authority key.
 // The seed fixes the faults and each worker's random draws, but not their timing.
 // -member-changes adds a run in which a collection gains a member, loses one and passes a retention.
 // -companies 4 adds a collection that continues without one of its members.

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/test/gateway"
 	"pinegate.example/cordon/test/harness"
 )
@@ -64,7 +65,8 @@ func (ld *load) addSession(s *session) *session {
 }
 
 func (ld *load) openSession(t *testing.T, c *credential, profilePath string) *session {
-	return ld.addSession(&session{Client: harness.OpenClient(t, profilePath), credential: c})
+	openClient := func() *client.Client { return harness.OpenClient(t, profilePath) }
+	return ld.addSession(&session{Client: openClient(), credential: c, profilePath: profilePath, openClient: openClient})
 }
 
 // issueSession issues a profile with the name and the roles of c, and opens it.

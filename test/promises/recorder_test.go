@@ -26,6 +26,9 @@ type session struct {
 	userToken  string
 	index      int
 	credential *credential
+	// openClient opens profilePath as it is now. Both are unset for a gateway.
+	profilePath string
+	openClient  func() *client.Client
 }
 
 // flow is the transactions that one company submits to one collection.

@@ -32,7 +32,8 @@ func (ld *load) openUsers(t *testing.T, d *harness.Deployment, company string) [
 	portal := harness.OpenClient(t, profilePath)
 	openUser := func(user client.User, prefixes map[string]bool) *session {
 		c := &credential{Name: "portal:" + user.Name, Company: company, Roles: user.Roles, Prefixes: prefixes}
-		return ld.addSession(&session{Client: require.Value(portal.WithUser(user)), credential: c})
+		openClient := func() *client.Client { return require.Value(harness.OpenClient(t, profilePath).WithUser(user)) }
+		return ld.addSession(&session{Client: require.Value(portal.WithUser(user)), credential: c, profilePath: profilePath, openClient: openClient})
 	}
 	ana := openUser(client.User{Name: "ana", Roles: []string{purgerRole}, Write: []string{"*:"}},
 		map[string]bool{"": false, "counter/": true, "stock/": true, "item/": true, "secret/": true})

@@ -346,15 +346,13 @@ func (d *Directory) FinishRotation(exchangeDirectory string) (isFinished bool, _
 	return true, nil
 }
 
-// describeRotationStep returns the next step of an unfinished rotation, or "" if there is none before an update that ListNextSteps names.
+// describeRotationStep returns the next step of an unfinished rotation, or "" if that is an update, which ListNextSteps names.
 func (d *Directory) describeRotationStep() string {
 	if d.company.Manifest.FirstTrustedEpoch == d.getAuthorityEpoch() {
 		return ""
 	}
 	const prefix = "to continue the rotation of the authority key, "
 	switch err := d.checkRotationStep(); {
-	case d.state.Revision < d.state.Rotation.Revision:
-		return prefix + `run "cordon company update"`
 	case len(d.listUnconfirmedNodes(d.company.Parameters.ListCompanyNodes(d.company.GetID()), d.state.Rotation.Revision)) > 0:
 		return ""
 	case err != nil:

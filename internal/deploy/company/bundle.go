@@ -13,9 +13,11 @@ import (
 	"pinegate.example/cordon/internal/daemon"
 	"pinegate.example/cordon/internal/deploy/datadir"
 	"pinegate.example/cordon/internal/deploy/envelope"
+	"pinegate.example/cordon/internal/deploy/keybackup"
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/reshare"
 	"pinegate.example/cordon/internal/deploy/update"
+	"pinegate.example/cordon/internal/deploy/updater"
 	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
@@ -65,6 +67,9 @@ func (d *Directory) WriteBundles(options BundleOptions) (bundleCount int, err er
 		for _, nodeConfig := range configs {
 			d.setDevelopmentMode(nodeConfig, plan, options.IsDevelopment)
 			if err := d.writeBundle(stagingDirectory, member, plan, nodeConfig, options.ReusedConfigPath == ""); err != nil {
+				return err
+			}
+			if err := d.writeKeyBackup(stagingDirectory, ledger.NodeID(nodeConfig.Node)); err != nil {
 				return err
 			}
 		}
@@ -219,5 +224,22 @@ func (d *Directory) writeBundle(parentDirectory string, member *provision.Member
 			return fmt.Errorf("initialize the store of %s: %w", machine.NodeName, err)
 		}
 	}
-	return writeSystemFiles(filepath.Join(path, "etc"), machine, plan.IsVirtual)
+	return d.writeMachineFiles(path, machine, plan.IsVirtual)
+}
+
+// writeMachineFiles writes the files of the bundle at path that hold no secret.
+func (d *Directory) writeMachineFiles(path string, machine *wiring.Machine, isVirtual bool) error {
+	if err := writeSystemFiles(filepath.Join(path, "etc"), machine, isVirtual); err != nil || len(d.state.RecoveryPublicKey) == 0 {
+		return err
+	}
+	return keybackup.SavePublicKey(filepath.Join(path, updater.RecoveryKeyName), d.state.RecoveryPublicKey)
+}
+
+// writeKeyBackup writes NODE.keys beside the bundle of node in parentDirectory, if the directory has a recovery key.
+func (d *Directory) writeKeyBackup(parentDirectory string, node ledger.NodeID) error {
+	if len(d.state.RecoveryPublicKey) == 0 {
+		return nil
+	}
+	path := filepath.Join(parentDirectory, node.FormatName(d.getName()))
+	return keybackup.SaveNodeKeys(filepath.Join(path, provision.ConfigName), filepath.Join(path, updater.RecoveryKeyName), path+keybackup.Suffix)
 }

@@ -25,6 +25,9 @@ func TestReplacementIsOpenUntilTheNewOrdererHasBeenReady(t *testing.T) {
 	t.Parallel()
 	c := startBundledCeremony(t)
 	c.replaceMachine(firstOrderer, &wiring.Inventory{})
+	if c.hasNextStep(firstOrderer) {
+		t.Error("a step asks for an update of the replacement, which has none")
+	}
 	c.confirmCurrentStates(firstOrderer)
 	if !c.hasNextStep("start the new orderer") {
 		t.Error("after a state of the stopped replacement, no step asks for its start")

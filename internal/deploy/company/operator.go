@@ -3,18 +3,22 @@ package company
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 
+	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/monitor"
+	"pinegate.example/cordon/internal/storage/durable"
 	"pinegate.example/cordon/internal/transport"
 )
 
 // OperatorOptions are the inputs of IssueOperator.
 type OperatorOptions struct {
+	// Inventory of nil means the last one that nodes were configured from.
 	Inventory *wiring.Inventory
-	// Tier is "orderers", "executors" or a row of filters, such as "row0".
+	// Tier is "orderers", "executors" or a row of filters, such as "row0". If it is empty, each host gets a subdirectory.
 	Tier string
 	// Shards selects clusters. Empty means all.
 	Shards []int
@@ -22,7 +26,7 @@ type OperatorOptions struct {
 	OutputDirectory string
 }
 
-// IssueOperator writes the files of a host that monitors one tier, and returns the number of its nodes.
+// IssueOperator writes the files of a host that monitors one tier, or of all hosts, and returns the number of their nodes.
 func (d *Directory) IssueOperator(options OperatorOptions) (nodeCount int, err error) {
 	member, err := d.join()
 	if err != nil {
@@ -31,10 +35,51 @@ func (d *Directory) IssueOperator(options OperatorOptions) (nodeCount int, err e
 	if !d.hasAuthorityKey() {
 		return 0, errNoAuthorityKey
 	}
-	plan, err := d.BuildPlan(options.Inventory)
+	var plan *wiring.Plan
+	if options.Inventory != nil {
+		plan, err = d.BuildPlan(options.Inventory)
+	} else if plan, err = d.buildSavedPlan(d.state.Inventory); plan == nil && err == nil {
+		err = errors.New("the directory has no inventory yet; pass --inventory")
+	}
 	if err != nil {
 		return 0, err
 	}
+	if options.Tier != "" {
+		return d.writeOperatorFiles(member, plan, options)
+	}
+	if err := durable.CheckAbsent(options.OutputDirectory); err != nil {
+		return 0, err
+	}
+	staged, err := durable.StageDirectory(options.OutputDirectory, func(stagingDirectory string) error {
+		for _, host := range d.listOperatorHosts(stagingDirectory) {
+			hostNodeCount, err := d.writeOperatorFiles(member, plan, host)
+			if nodeCount += hostNodeCount; err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	return nodeCount, staged.Commit()
+}
+
+// listOperatorHosts has one element for each segment that needs a host. Only the filters' segments differ by shard.
+func (d *Directory) listOperatorHosts(parentDirectory string) (hosts []OperatorOptions) {
+	for _, tier := range []string{"orderers", "executors"} {
+		hosts = append(hosts, OperatorOptions{Tier: tier, OutputDirectory: filepath.Join(parentDirectory, tier)})
+	}
+	for shard := range d.company.Parameters.ShardCount {
+		for row := range d.company.Parameters.RowCount() {
+			tier := fmt.Sprintf("row%d", row)
+			hosts = append(hosts, OperatorOptions{Tier: tier, Shards: []int{shard}, OutputDirectory: filepath.Join(parentDirectory, fmt.Sprintf("s%d-%s", shard, tier))})
+		}
+	}
+	return hosts
+}
+
+func (d *Directory) writeOperatorFiles(member *provision.Member, plan *wiring.Plan, options OperatorOptions) (nodeCount int, _ error) {
 	var targets []monitor.Target
 	for _, machine := range plan.Machines {
 		if machine.OperatorPort == 0 {

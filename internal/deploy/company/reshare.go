@@ -174,7 +174,7 @@ func (d *Directory) FinishReshare(transcriptPath, outputDirectory string) error 
 	d.state.Inventory = cmp.Or(d.state.ReshareInventory, d.state.Inventory)
 	d.state.ReshareRequest, d.state.ReshareInventory, d.state.ReshareSecret = nil, nil, nil
 	return d.commitUpdates(outputDirectory, func(stagingDirectory string) error {
-		if err := d.removeReshareUpdates(); err != nil {
+		if err := errors.Join(d.removeReshareUpdates(), d.markReplaced(stagingDirectory, replaced...)); err != nil {
 			return err
 		}
 		// The executors' updates lack the new share keys, so that no survivor switches before the filters have those.

@@ -318,5 +318,5 @@ func (d *Directory) writeLostConfig(path string, content *envelope.Content, plan
 	if err != nil {
 		return err
 	}
-	return writeSystemFiles(filepath.Join(path, "etc"), plan.FindMachine(node), plan.IsVirtual)
+	return d.writeMachineFiles(path, plan.FindMachine(node), plan.IsVirtual)
 }

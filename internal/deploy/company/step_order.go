@@ -171,9 +171,11 @@ func (d *Directory) ListNextSteps() (steps []string, _ error) {
 		return append(steps, `write the remaining nodes' bundles with "cordon company bundle"`), nil
 	}
 	ahead := d.listNodesAhead()
-	behind := slices.DeleteFunc(d.listUnconfirmedNodes(nodes, d.state.Revision), func(node ledger.NodeID) bool { return slices.Contains(ahead, node) })
+	behind := slices.DeleteFunc(d.listUnconfirmedNodes(nodes, d.state.Revision), func(node ledger.NodeID) bool {
+		return slices.Contains(ahead, node) || d.isUnstartedReplacement(node)
+	})
 	addStep(len(behind) > 0 && d.state.Revision > 0 && d.state.ShareSwitch == nil && d.state.RevisionGap == 0,
-		`apply revision %d, and pass the states to "cordon company confirm": %s; if an update is lost, %s`,
+		`apply revision %d with "cordon fleet push", and pass the states to "cordon company confirm": %s; if an update is lost, %s`,
 		d.state.Revision, d.formatNodeNames(behind), d.describeLostUpdate(behind))
 	// Such a node refuses every update that lacks a change of the lost one. RecoverState needs the orderers at this directory's revision.
 	addStep(len(ahead) > 0, "an update that this directory lacks is on %s, which is faulty unless the directory is from a backup; "+
@@ -201,12 +203,21 @@ func (d *Directory) ListNextSteps() (steps []string, _ error) {
 	hasChange := d.state.IssuedDigest != nil && !slices.Equal(digest, d.state.IssuedDigest) || d.state.RevisionGap > 0 ||
 		d.hasUnissuedCollections() || slices.ContainsFunc(d.ListWithheldRotations(), WithheldRotation.IsConfirmed)
 	addStep(len(d.company.Manifest.RetiredKeys) > int(d.state.RefusedKeyCount),
-		`start the new orderer, wait until it is ready, and then pass its state to "cordon company confirm"`)
-	addStep(d.state.ShareSwitch != nil, "start the new executor, and wait until it is ready")
+		`start the new orderer with "cordon node install", wait until it is ready, and then run "cordon fleet states" and "cordon company confirm"`)
+	addStep(d.state.ShareSwitch != nil, `start the new executor with "systemctl enable --now cordon", and wait until it is ready`)
 	addStep(d.state.RevisionGap > 0, `exchange manifests with the partners, and pass --inventory and --exchange to the next update`)
 	addStep(hasChange || d.state.ShareSwitch != nil, "the directory has a change that no update has: %s", d.describeNextUpdate(nodes))
 	addStep(len(steps) == 0 && len(unstarted) > 0, "once the other members have started %q, and each has a transaction, confirm an orderer's state", unstarted)
 	return steps, err
+}
+
+// isUnstartedReplacement reports whether node is a new orderer without a state, which has a bundle instead of an update.
+func (d *Directory) isUnstartedReplacement(node ledger.NodeID) bool {
+	_, hasState := d.findNodeState(node)
+	retiredKeys := d.company.Manifest.RetiredKeys
+	return !hasState && slices.ContainsFunc(retiredKeys[min(int(d.state.RefusedKeyCount), len(retiredKeys)):], func(retired *wire.RetiredKey) bool {
+		return ledger.NodeID(retired.Orderer) == node
+	})
 }
 
 // inferIssuedDigest sets the digest, which v0.2.0 did not store, before the first command changes such a directory.

@@ -119,7 +119,7 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 	return d.state.Revision, d.commitUpdates(options.OutputDirectory, func(stagingDirectory string) error {
 		for _, node := range nodes {
 			if node == options.replaced {
-				if err := options.writeBundle(stagingDirectory); err != nil {
+				if err := errors.Join(options.writeBundle(stagingDirectory), d.markReplaced(stagingDirectory, node)); err != nil {
 					return err
 				}
 				continue
@@ -154,6 +154,14 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 		d.eraseCollectionSecrets()
 		return nil
 	})
+}
+
+// markReplaced tells "cordon fleet push" not to wait for the new machines of nodes.
+func (d *Directory) markReplaced(updatesDirectory string, nodes ...ledger.NodeID) (err error) {
+	for _, node := range nodes {
+		err = errors.Join(err, os.WriteFile(filepath.Join(updatesDirectory, node.FormatName(d.getName())+envelope.ReplacedSuffix), nil, 0o600))
+	}
+	return err
 }
 
 func (d *Directory) advanceRevision() {

@@ -51,6 +51,7 @@ func Push(ctx context.Context, options Options, updatesDirectory string) (update
 	if err := syscall.Flock(int(lockFile.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return 0, fmt.Errorf("another command is using %s: %w", updatesDirectory, err)
 	}
+	targets = s.omitAbsentReplacements(ctx, targets, updatesDirectory)
 	deliveries, err := s.loadDeliveries(targets, updatesDirectory)
 	if err == nil {
 		err = s.findStartedDeliveries(ctx, deliveries)
@@ -62,12 +63,14 @@ func Push(ctx context.Context, options Options, updatesDirectory string) (update
 	for _, t := range targets {
 		clusters[t.Node.Cluster()] = append(clusters[t.Node.Cluster()], t)
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupCtx := errgroup.WithContext(ctx)
 	for id, cluster := range clusters {
 		pending := slices.DeleteFunc(slices.Clone(deliveries), func(d *delivery) bool { return d.Node.Cluster() != id })
-		group.Go(func() error { return s.updateCluster(ctx, cluster, pending) })
+		group.Go(func() error { return s.updateCluster(groupCtx, cluster, pending) })
 	}
-	err = group.Wait()
+	if err = group.Wait(); err == nil {
+		err = s.collectReplacements(ctx, targets, updatesDirectory)
+	}
 	return s.finishedCount, err
 }
 
@@ -75,6 +78,10 @@ func Push(ctx context.Context, options Options, updatesDirectory string) (update
 func (s *session) loadDeliveries(targets []*target, updatesDirectory string) (deliveries []*delivery, _ error) {
 	for _, t := range targets {
 		directory := filepath.Join(updatesDirectory, t.name)
+		if isReplaced(t, updatesDirectory) {
+			s.totalCount++
+			continue
+		}
 		if durable.IsAbsent(filepath.Join(directory, envelope.FileName)) {
 			if !durable.IsAbsent(filepath.Join(directory, nodestate.FileName)) {
 				s.finishedCount++
@@ -98,7 +105,8 @@ func (s *session) loadDeliveries(targets []*target, updatesDirectory string) (de
 		timeout := min(s.Timeout+time.Duration(measureFiles(directory)/minInstallBytesPerSecond)*time.Second, updater.MaxTimeout)
 		deliveries = append(deliveries, &delivery{target: t, directory: directory, sealed: sealed, timeout: timeout})
 	}
-	if s.totalCount = s.finishedCount + len(deliveries); s.totalCount == 0 {
+	// The updates of a resharing omit some tiers.
+	if s.totalCount += s.finishedCount + len(deliveries); s.totalCount == 0 && !hasReplacement(updatesDirectory) {
 		return nil, fmt.Errorf("%s has no file NODE/%s for a node of this operator host", updatesDirectory, envelope.FileName)
 	}
 	return deliveries, nil

@@ -75,7 +75,12 @@ func CreateRecoveryKey(secretPath, publicPath string, directoryIdentity []byte) 
 	if err := createFile(secretPath, text); err != nil {
 		return err
 	}
-	return createFile(publicPath, encodeBlock(publicKeyType, publicKey))
+	return SavePublicKey(publicPath, publicKey)
+}
+
+// SavePublicKey creates the public file of a recovery key.
+func SavePublicKey(path string, publicKey []byte) error {
+	return createFile(path, encodeBlock(publicKeyType, publicKey))
 }
 
 // SaveNodeKeys creates outputPath with the result of EncryptNodeKeys.
