@@ -22,6 +22,7 @@ Rejected:
 - **A push that also confirms.** The company directory is offline, so the states must travel.
 - **Operator files inside the updates.** Every tier's host would get the others' keys.
 - **Resharing through the operator host.** It would save six visits, but the host would pass one executor's output to another, and the new executor has no updater yet.
+- **One marker of the replaced node beside the update directories.** Scripts for v0.4.0 take every entry there for a node, so each update directory has a copy.
 - **A rotation without `retire-authority`.** Only the operator knows that the new profiles are in use.
 
 ## Counts

@@ -40,7 +40,8 @@ func TestPromisesHoldAcrossAuthorityRotation(t *testing.T) {
 	in.runAs("a", "company retire-authority")
 	in.updateNodes("a", t.TempDir())
 	in.waitForChanges("a")
-	// The last update of this replacement also ends the rotation. The cluster's later receipts need the new authority key.
+	in.updateNodes("a", t.TempDir())
+	// The cluster's later receipts need the new authority key.
 	in.replaceExecutor(d.FindNode("a-s0-executor0").ID.Cluster(), t.TempDir())
 	in.waitForProgress("")
 	if output := harness.RunCommand(t, "company", "status", "--dir", d.GetCompanyDirectory("a")); strings.Contains(output, "rotation") {

@@ -69,8 +69,10 @@ func (d *Directory) WriteBundles(options BundleOptions) (bundleCount int, err er
 			if err := d.writeBundle(stagingDirectory, member, plan, nodeConfig, options.ReusedConfigPath == ""); err != nil {
 				return err
 			}
-			if err := d.writeKeyBackup(stagingDirectory, ledger.NodeID(nodeConfig.Node)); err != nil {
-				return err
+			if options.ReusedConfigPath == "" {
+				if err := d.writeKeyBackup(stagingDirectory, ledger.NodeID(nodeConfig.Node)); err != nil {
+					return err
+				}
 			}
 		}
 		d.eraseKeys(configs)

@@ -174,7 +174,7 @@ func (d *Directory) FinishReshare(transcriptPath, outputDirectory string) error 
 	d.state.Inventory = cmp.Or(d.state.ReshareInventory, d.state.Inventory)
 	d.state.ReshareRequest, d.state.ReshareInventory, d.state.ReshareSecret = nil, nil, nil
 	return d.commitUpdates(outputDirectory, func(stagingDirectory string) error {
-		if err := errors.Join(d.removeReshareUpdates(), d.markReplaced(stagingDirectory, replaced...)); err != nil {
+		if err := d.removeReshareUpdates(); err != nil {
 			return err
 		}
 		// The executors' updates lack the new share keys, so that no survivor switches before the filters have those.
@@ -196,7 +196,7 @@ func (d *Directory) FinishReshare(transcriptPath, outputDirectory string) error 
 		keys.ShareKeys, keys.ShareGeneration = transcript.NextKeys.ShareKeys, transcript.NextKeys.ShareGeneration
 		err := d.writeReshareUpdates(stagingDirectory, member, plan, transcript, recipients)
 		keys.PreviousShareKeys, d.state.ShareSwitch = nil, &shareSwitch{encoded.Request, d.state.Revision, recipients, faultBound}
-		return errors.Join(err, d.signManifest())
+		return errors.Join(err, d.markReplaced(stagingDirectory, replaced...), d.signManifest())
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -119,7 +120,7 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 	return d.state.Revision, d.commitUpdates(options.OutputDirectory, func(stagingDirectory string) error {
 		for _, node := range nodes {
 			if node == options.replaced {
-				if err := errors.Join(options.writeBundle(stagingDirectory), d.markReplaced(stagingDirectory, node)); err != nil {
+				if err := options.writeBundle(stagingDirectory); err != nil {
 					return err
 				}
 				continue
@@ -151,15 +152,21 @@ func (d *Directory) WriteUpdates(options UpdateOptions) (revision uint64, err er
 				return err
 			}
 		}
-		d.eraseCollectionSecrets()
+		if d.eraseCollectionSecrets(); options.replaced != 0 {
+			return d.markReplaced(stagingDirectory, options.replaced)
+		}
 		return nil
 	})
 }
 
-// markReplaced tells "cordon fleet push" not to wait for the new machines of nodes.
-func (d *Directory) markReplaced(updatesDirectory string, nodes ...ledger.NodeID) (err error) {
-	for _, node := range nodes {
-		err = errors.Join(err, os.WriteFile(filepath.Join(updatesDirectory, node.FormatName(d.getName())+envelope.ReplacedSuffix), nil, 0o600))
+// markReplaced tells "cordon fleet push" not to wait for the new machines of nodes. It marks every update, since scripts take each entry of updatesDirectory for a node.
+func (d *Directory) markReplaced(updatesDirectory string, nodes ...ledger.NodeID) error {
+	updatePaths, err := fs.Glob(os.DirFS(updatesDirectory), "*/"+envelope.FileName)
+	for _, path := range updatePaths {
+		for _, node := range nodes {
+			markerPath := filepath.Join(updatesDirectory, filepath.Dir(path), node.FormatName(d.getName())+envelope.ReplacedSuffix)
+			err = errors.Join(err, os.WriteFile(markerPath, nil, 0o600))
+		}
 	}
 	return err
 }

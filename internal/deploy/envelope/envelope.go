@@ -23,7 +23,7 @@ import (
 const (
 	// FileName is the file of an update's directory that holds its Envelope.
 	FileName = "update.json"
-	// ReplacedSuffix follows a node's name in the name of an empty file beside the updates that retire its old machine.
+	// ReplacedSuffix follows a node's name in the name of an empty file in the directory of each update that retires its old machine.
 	ReplacedSuffix = ".replaced"
 	// MaxFileBytes bounds that file.
 	MaxFileBytes = 96 << 20

@@ -51,7 +51,8 @@ func Push(ctx context.Context, options Options, updatesDirectory string) (update
 	if err := syscall.Flock(int(lockFile.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return 0, fmt.Errorf("another command is using %s: %w", updatesDirectory, err)
 	}
-	targets = s.omitAbsentReplacements(ctx, targets, updatesDirectory)
+	s.replacedNodes = listReplacedNodes(updatesDirectory)
+	targets = s.omitAbsentReplacements(ctx, targets)
 	deliveries, err := s.loadDeliveries(targets, updatesDirectory)
 	if err == nil {
 		err = s.findStartedDeliveries(ctx, deliveries)
@@ -78,7 +79,7 @@ func Push(ctx context.Context, options Options, updatesDirectory string) (update
 func (s *session) loadDeliveries(targets []*target, updatesDirectory string) (deliveries []*delivery, _ error) {
 	for _, t := range targets {
 		directory := filepath.Join(updatesDirectory, t.name)
-		if isReplaced(t, updatesDirectory) {
+		if slices.Contains(s.replacedNodes, t.name) {
 			s.totalCount++
 			continue
 		}
@@ -106,7 +107,7 @@ func (s *session) loadDeliveries(targets []*target, updatesDirectory string) (de
 		deliveries = append(deliveries, &delivery{target: t, directory: directory, sealed: sealed, timeout: timeout})
 	}
 	// The updates of a resharing omit some tiers.
-	if s.totalCount += s.finishedCount + len(deliveries); s.totalCount == 0 && !hasReplacement(updatesDirectory) {
+	if s.totalCount += s.finishedCount + len(deliveries); s.totalCount == 0 && len(s.replacedNodes) == 0 {
 		return nil, fmt.Errorf("%s has no file NODE/%s for a node of this operator host", updatesDirectory, envelope.FileName)
 	}
 	return deliveries, nil

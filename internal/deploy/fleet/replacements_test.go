@@ -22,7 +22,8 @@ func TestPushContinuesWithoutReplacedNodeThatDoesNotAnswer(t *testing.T) {
 	if _, err := Push(t.Context(), options, updates); err == nil {
 		t.Error("a directory without an update or a replacement has no error")
 	}
-	require.NoError(t, os.WriteFile(filepath.Join(updates, "a-s0-orderer0.replaced"), nil, 0o600))
+	require.NoError(t, os.Mkdir(filepath.Join(updates, "a-s0-executor0"), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(updates, "a-s0-executor0", "a-s0-orderer0.replaced"), nil, 0o600))
 	if _, err := Push(t.Context(), options, updates); err != nil || !strings.Contains(output.String(), "without a-s0-orderer0") {
 		t.Errorf("the push has the error %v and the output %q, expected that it omits the replaced node", err, output.String())
 	}

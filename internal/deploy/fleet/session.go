@@ -49,6 +49,8 @@ type session struct {
 	Options
 	outputMutex               sync.Mutex
 	finishedCount, totalCount int
+	// replacedNodes is the result of listReplacedNodes.
+	replacedNodes []string
 }
 
 func (s *session) listTargets() (targets []*target, _ error) {
