@@ -56,6 +56,6 @@ The smaller word counts of the upgrade and of a site's restore (672 → 522) com
 
 A script followed the deployment, both replacements and the rotation with real nodes, by each command's output. It found one misleading step, which asked for a push to the new orderer.
 
-The nodes ran with the units' user, file modes and capabilities, through `setpriv`. One node and one updater of each role ran under `strace`, in development mode: all 69 system calls were in `@system-service`, the updaters opened only Unix sockets,
+The nodes ran with the units' user, file modes and capabilities, through `setpriv`. One node and one updater of each role ran under `strace`, in development mode: all system calls (69 and 75 in two runs) were in `@system-service`, the updaters opened only Unix sockets,
 and no mapping was both writable and executable. With systemd 252, the package was installed, enabled and upgraded under a temporary root, where `systemd-analyze verify` reports nothing.
 Nothing has run under systemd itself, so its mount restrictions, the restart in `postinst`, and the system commands of `node install` are untested.

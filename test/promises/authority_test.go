@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -47,12 +48,25 @@ func TestPromisesHoldAcrossAuthorityRotation(t *testing.T) {
 	if output := harness.RunCommand(t, "company", "status", "--dir", d.GetCompanyDirectory("a")); strings.Contains(output, "rotation") {
 		t.Errorf("the rotation is unfinished: %s", output)
 	}
+	in.waitForReversedScan()
 	ld.finishLoad(t)
 	in.finishMirror()
 	d.WaitForConvergence()
 	// The first saved receipts are from before the rotation.
 	exportReceiptKeys(t, d)
 	in.checkRecord(ld.auditLogs(t, d, l.Members))
+}
+
+// waitForReversedScan waits for the rarest outcome that checkCoverage requires, which a short run on few cores can lack.
+func (in *injector) waitForReversedScan() {
+	harness.WaitUntil(in.t, func() error {
+		in.load.mutex.Lock()
+		defer in.load.mutex.Unlock()
+		if !slices.ContainsFunc(in.load.Queries, func(q *query) bool { return q.IsReversed && len(q.Items) > 1 }) {
+			return errors.New("no reversed query has returned several records")
+		}
+		return nil
+	})
 }
 
 // rotateAuthority returns once the directory of company knows that every log has adopted its new key.
