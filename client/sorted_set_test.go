@@ -212,3 +212,31 @@ func TestCallsOfATransactionShareTheirReads(t *testing.T) {
 		}
 	})
 }
+
+// binSource reaches a further record through that of each member, so a substituted record gives a wrong spare key.
+const binSource = `
+PROTECTED_PREFIXES = ["s/"]
+def fill_keys(args): return [write("s/"), write_under("s/"), write_under("lot/"), write_under("bin/")]
+def fill(ctx, count): [(ctx.sorted_set("s/lots").add(lot), ctx.put("lot/%d" % lot, "bin/%d" % (lot * 7))) for lot in range(count)]
+take_keys = fill_keys
+def take(ctx, args):
+    lots = ctx.sorted_set("s/lots")
+    lot = lots.first()
+    lots.remove(lot)
+    ctx.put(ctx.get("lot/%d" % lot), "empty")
+    ctx.delete("lot/%d" % lot)
+    return lot
+`
+
+func TestSixteenClientsFollowTheRecordOfEachMember(t *testing.T) {
+	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
+		c := l.openClient()
+		require.Value(c.ApproveContract(t.Context(), "a", Contract{Name: "stock", Source: []byte(binSource)}))
+		l.requireApplied(c, newStockCall("fill", 500))
+		for index, receipt := range submitRounds(l, 8, func(int) Operation { return Call("stock", "take", nil) }) {
+			if actual := string(receipt.Values[0].Data); actual != fmt.Sprint(index) {
+				t.Fatalf("call %d took the lot %s", index, actual)
+			}
+		}
+	})
+}

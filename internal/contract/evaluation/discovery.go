@@ -133,9 +133,10 @@ func (r *runner) findSpareKeys(result Result, listed []Record, sets []*script.Se
 	}
 	if len(sets) > 0 {
 		removedCount := slices.MaxFunc(sets, func(a, b *script.SetUsage) int { return a.RemovedCount - b.RemovedCount }).RemovedCount
-		// A lazy run can fail because it has read two shards at different positions.
-		if result.Reason != wire.Reason_REASON_UNSPECIFIED && r.hint != nil {
-			removedCount = max(removedCount, r.hint.removedCount)
+		if r.hint != nil && result.Reason == wire.Reason_REASON_UNSPECIFIED {
+			removedCount = max(removedCount, min(r.hint.removedCount, 1)) // Other calls remove members, also if this one takes only a part of one.
+		} else if r.hint != nil {
+			removedCount = max(removedCount, r.hint.removedCount) // A lazy run can fail because it has read two shards at different positions.
 		}
 		nextPages := r.addSetKeys(spares, sets, removedCount)
 		r.saveHint(sets[0], nextPages, slices.Concat(result.records, spares.records), removedCount)

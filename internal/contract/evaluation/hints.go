@@ -35,7 +35,7 @@ type hint struct {
 	// hasRecords says, by Record.prefixIndex, whether any read has found a record. A lazy discovery assumes that the others,
 	// such as recalls or the guard against a repeated order, are still absent.
 	hasRecords map[int]bool
-	// removedCount is that of the last run that has succeeded.
+	// removedCount has determined the width of the last lookahead.
 	removedCount int
 }
 

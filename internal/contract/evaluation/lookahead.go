@@ -18,6 +18,7 @@ const (
 	maxTotalLookaheadSteps = 2 * script.MaxSteps
 	// maxLookaheadPasses bounds the round trips for spare keys.
 	maxLookaheadPasses = 3
+	nearestRunCount    = 16
 	// confirmationCount is the number of repeated runs without a new key after which the other runs are not repeated.
 	confirmationCount = 3
 	// A call gets spare keys for minSparePages pages that are not allocated yet, and one more for each member that it adds.
@@ -71,6 +72,15 @@ func (r *runner) addSetKeys(spares *spareList, sets []*script.SetUsage, removedC
 	return listPages(visitedCount + 2*width)
 }
 
+// needsRecords reports whether most of the nearest runs have substituted a record. A few such runs, or the farther ones, are not worth a round trip.
+func needsRecords(runs []speculativeRun) bool {
+	nearest, substitutingCount := runs[:min(len(runs), nearestRunCount)], 0
+	for _, run := range nearest {
+		substitutingCount += min(len(run.missingKeys), 1)
+	}
+	return 2*substitutingCount > len(nearest)
+}
+
 // lookAhead returns runs that begin at the width members after the first one, and after the first visitedCount. The call has
 // either passed over those or, if it has copied them to a list, used only the first ones.
 func (r *runner) lookAhead(visitedCount, width, maxUseCount int) (runs []speculativeRun) {
@@ -86,8 +96,7 @@ func (r *runner) lookAhead(visitedCount, width, maxUseCount int) (runs []specula
 	}
 	// A run may use other keys once it has the true records.
 	for range maxLookaheadPasses {
-		// The farther runs are not worth a round trip of their own.
-		if r.cache.IsLazy && !slices.ContainsFunc(runs[:(len(runs)+2)/3], func(run speculativeRun) bool { return len(run.missingKeys) > 0 }) {
+		if r.cache.IsLazy && !needsRecords(runs) {
 			break
 		}
 		var missingKeys []script.Key
@@ -95,16 +104,19 @@ func (r *runner) lookAhead(visitedCount, width, maxUseCount int) (runs []specula
 			missingKeys = append(missingKeys, run.missingKeys...)
 		}
 		r.cache.prefetchRecords(mergeKeys(missingKeys))
-		confirmedCount := 0
+		confirmedCount, hasNewKey := 0, false
 		for index, run := range runs {
 			runs[index].missingKeys = nil
-			if len(run.missingKeys) == 0 || confirmedCount >= confirmationCount && !script.IsSetPageKey(run.missingKeys[len(run.missingKeys)-1].Name) {
+			isConfirmed := confirmedCount >= confirmationCount && !hasNewKey
+			if len(run.missingKeys) == 0 || isConfirmed && !script.IsSetPageKey(run.missingKeys[len(run.missingKeys)-1].Name) {
 				continue
 			}
 			repeated := speculate(run.skipCount)
-			if repeated.records = append(run.records, repeated.records[len(r.staticRecords):]...); len(repeated.missingKeys) == 0 {
+			hasNewKey = hasNewKey || slices.ContainsFunc(repeated.usedKeys, func(key script.Key) bool { return !slices.Contains(run.usedKeys, key) })
+			if len(repeated.missingKeys) == 0 {
 				confirmedCount++
 			}
+			repeated.records = slices.Concat(run.records, repeated.records[len(r.staticRecords):])
 			runs[index] = repeated
 		}
 	}
