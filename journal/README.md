@@ -41,6 +41,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [Evaluating a call in the client](evaluation.md)
 - [Keys that depend on records](discovered-keys.md)
 - [Sorted sets and libraries](sorted-sets.md)
+- [Discovery under contention](discovery-speed.md)
 - [A cheaper call](cheaper-calls.md)
 - [Loads and files](bulk-data.md)
 - [Predicting the size of a result](result-reservations.md)
