@@ -39,6 +39,7 @@ const (
 // Each of these is the highest value that any format gives the field of HeaderNumbers with its name. They size buffers and timeouts.
 const (
 	MaxBlockBytes           = 4 << 20
+	MaxTotalBlockBytes      = 16 << 20
 	MaxTransactionsPerBlock = 16384
 	MaxBlocksPerCheckpoint  = 256
 	CheckpointTimeout       = 10 * time.Second

@@ -6,6 +6,9 @@ import "time"
 type HeaderNumbers struct {
 	MaxBlockBytes           uint64
 	MaxTransactionsPerBlock int
+	// With CountsPerShard those two limits apply to each shard, and MaxTotalBlockBytes to the whole block.
+	CountsPerShard     bool
+	MaxTotalBlockBytes uint64
 	// MaxBundleVectorEntries bounds a block's transactions times its dependencies, with HasLongVectors.
 	MaxBundleVectorEntries int
 

@@ -5,6 +5,8 @@ package ledger
 func buildFormat5Rules() Rules {
 	rules := buildFormat4Rules()
 
+	rules.CountsPerShard, rules.MaxTotalBlockBytes = true, MaxTotalBlockBytes
+
 	// Ordering.
 	rules.HasLanes = true
 	rules.RotatesAuthorities = true

@@ -56,7 +56,7 @@ func TestSizingConstantsAreTheHighestOfAnyFormat(t *testing.T) {
 	for name, constant := range map[string]int64{
 		"MaxBlockBytes": MaxBlockBytes, "MaxTransactionsPerBlock": MaxTransactionsPerBlock, "MaxBundleVectorEntries": maxBundleVectorEntries,
 		"MaxBlocksPerCheckpoint": MaxBlocksPerCheckpoint, "CheckpointTimeout": int64(CheckpointTimeout), "MinPinnedBytes": MinPinnedBytes,
-		"BlockOverheadBytes": BlockOverheadBytes, "MinClockStepBack": int64(MinClockStepBack), "MaxLogTimeStep": int64(MaxLogTimeStep),
+		"MaxTotalBlockBytes": MaxTotalBlockBytes, "BlockOverheadBytes": BlockOverheadBytes, "MinClockStepBack": int64(MinClockStepBack), "MaxLogTimeStep": int64(MaxLogTimeStep),
 	} {
 		var highest int64
 		for format := Format1; format <= CurrentFormat; format++ {

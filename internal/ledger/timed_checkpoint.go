@@ -34,7 +34,7 @@ func (p Parameters) deriveCheckpointTimer(header *wire.Header, parent *Header) c
 		return checkpointTimer{}
 	}
 	timer := checkpointTimer{dueNs: parent.CheckpointDueNs}
-	timer.pinnedBytes = min(parent.PinnedBytes+rules.BlockOverheadBytes+countSectionBytes(header), rules.MinPinnedBytes)
+	timer.pinnedBytes = min(parent.PinnedBytes+rules.BlockOverheadBytes+countChargedBytes(header), rules.MinPinnedBytes)
 	if timer.dueNs == 0 && timer.pinnedBytes == rules.MinPinnedBytes {
 		timer.dueNs = logTimeNs + int64(rules.CheckpointTimeout)
 	}

@@ -150,10 +150,7 @@ func (s *Schedule) GetProposalDelay(transactionCount int) time.Duration {
 	} else if requested > 0 {
 		delay = max(delay, timing.GetRemaining(getBusyInterval(requested), s.proposedAt, now), s.getBudgetDelay(transactionCount, requested))
 	}
-	switch {
-	case transactionCount >= ledger.MaxTransactionsPerBlock/2:
-		return 0
-	case transactionCount >= amortizingCount*s.budget.parameters.ShardCount:
+	if transactionCount >= amortizingCount*s.budget.parameters.ShardCount {
 		return min(delay, maxDelay)
 	}
 	return delay
