@@ -34,10 +34,7 @@ func (c *call) getEncoding() *contract.Transaction {
 // Only the first part competes with other calls. If each shard's window chose among the parts itself, few transactions
 // would get all of theirs sent during an overload.
 func (c *call) stageValues() bool {
-	if !c.target.getFormat().GetRules().StagesValues {
-		return false
-	}
-	staged := c.transaction.Stage()
+	staged := c.transaction.StageForRules(c.target.getFormat().GetRules(), len(c.target.routes))
 	if staged == nil {
 		return false
 	}

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -52,5 +53,5 @@ func IsDigestOf(digest, encoded []byte) bool {
 		return true
 	}
 	t, err := Parse(encoded)
-	return err == nil && t.HasStagedDigest(digest)
+	return err == nil && t.HasStagedDigest(digest, 1, ledger.MaxShardCount)
 }

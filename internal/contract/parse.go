@@ -23,6 +23,9 @@ func Parse(encoded []byte) (*Transaction, error) {
 	if wire.ExceedsFieldLimit((*wire.Transaction)(nil), encoded, maxNestedFieldCount) {
 		return nil, fmt.Errorf("transaction is malformed, or has more than %d operations or keys", MaxKeyReferences)
 	}
+	if hasOnlyCompactFields(encoded) {
+		return parseCompactStaging(encoded)
+	}
 	t, err := parseTransaction(encoded, encoded)
 	if errors.Is(err, errNoOperations) {
 		if t, err = parseStaging(encoded); !errors.Is(err, errNoOperations) {

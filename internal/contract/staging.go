@@ -23,7 +23,8 @@ const (
 
 	// An entry is a key index, and then the reference of a value: its length and its digest.
 	keyIndexBytes = 2
-	entryBytes    = keyIndexBytes + 4 + sha256.Size
+	lengthBytes   = 4
+	entryBytes    = keyIndexBytes + lengthBytes + sha256.Size
 )
 
 var errMalformedStaging = errors.New("staged values or a staged transaction are malformed")
@@ -32,8 +33,9 @@ var errMalformedStaging = errors.New("staged values or a staged transaction are 
 type StagedValues struct {
 	Shard uint32
 	// Encoded is wire.StagedValues.Values, and Digest covers their references.
-	Encoded []byte
-	Digest  ledger.Hash
+	Encoded   []byte
+	Digest    ledger.Hash
+	isCompact bool
 }
 
 // StagedPart is what a staged transaction expects of one shard's StagedValues.
@@ -47,7 +49,8 @@ type StagedPart struct {
 
 // Staging is the part of a staged transaction that replaces its values.
 type Staging struct {
-	entries []byte
+	// body is the encoded transaction with empty values. Only a compact form has shardDigests.
+	body, entries, shardDigests []byte
 	// Complete is the transaction with its values. Only a result of Stage has it.
 	Complete *Transaction
 }
@@ -120,10 +123,10 @@ func (t *Transaction) Stage() *Transaction {
 	return staged
 }
 
-// ListStagedParts returns the parts of a staged transaction, in ascending order of shard.
+// ListStagedParts returns the parts of a staged transaction, in ascending order of shard. FitsShardCount must hold.
 func (t *Transaction) ListStagedParts(shardCount int) []StagedPart {
 	parts, references := make([]StagedPart, shardCount), make([][]byte, shardCount)
-	for entry := range slices.Chunk(t.Staging.entries, entryBytes) {
+	for entry := range slices.Chunk(t.Staging.entries, t.Staging.getEntryBytes()) {
 		index := int(binary.BigEndian.Uint16(entry))
 		shard := t.Keys[index].ShardHash.GetShard(shardCount)
 		parts[shard].KeyIndexes = append(parts[shard].KeyIndexes, index)
@@ -131,12 +134,16 @@ func (t *Transaction) ListStagedParts(shardCount int) []StagedPart {
 		references[shard] = append(references[shard], entry[keyIndexBytes:]...)
 	}
 	for shard := range parts {
-		parts[shard].Shard, parts[shard].Digest = shard, computePartDigest(references[shard])
+		if parts[shard].Shard = shard; t.Staging.isCompact() {
+			parts[shard].Digest = bindLengths(references[shard], ledger.Hash(t.Staging.shardDigests[shard*sha256.Size:]))
+		} else {
+			parts[shard].Digest = computePartDigest(references[shard])
+		}
 	}
 	return slices.DeleteFunc(parts, func(part StagedPart) bool { return len(part.KeyIndexes) == 0 })
 }
 
-// BuildStagedValues returns the transactions that must execute before t, which is a result of Stage.
+// BuildStagedValues returns the transactions that must execute before t, which is a result of Stage or StageForRules.
 func (t *Transaction) BuildStagedValues(shardCount int) (transactions []*Transaction) {
 	puts := t.Staging.Complete.listStageablePuts()
 	for _, part := range t.ListStagedParts(shardCount) {
@@ -144,17 +151,21 @@ func (t *Transaction) BuildStagedValues(shardCount int) (transactions []*Transac
 		for _, index := range part.KeyIndexes {
 			values = protowire.AppendBytes(values, puts[index].Value)
 		}
-		message := &wire.StagedValues{IdempotencyKey: t.IdempotencyKey, Shard: uint32(part.Shard), Values: values}
-		transactions = append(transactions, newStagedValues(wire.Encode(message), message, part.Digest))
+		staged := &StagedValues{uint32(part.Shard), values, part.Digest, t.Staging.isCompact()}
+		transactions = append(transactions, newStagedValues(staged.encodeMessage(t.IdempotencyKey), t.IdempotencyKey, staged))
 	}
 	return transactions
 }
 
-func newStagedValues(encoded []byte, message *wire.StagedValues, digest ledger.Hash) *Transaction {
-	return &Transaction{
-		Encoded: encoded, IdempotencyKey: message.IdempotencyKey, Digest: ComputeDigest(encoded),
-		StagedValues: &StagedValues{message.Shard, message.Values, digest},
+func (v *StagedValues) encodeMessage(idempotencyKey []byte) []byte {
+	if v.isCompact {
+		return wire.Encode(&wire.CompactStaging{IdempotencyKey: idempotencyKey, Shard: v.Shard, Values: v.Encoded})
 	}
+	return wire.Encode(&wire.StagedValues{IdempotencyKey: idempotencyKey, Shard: v.Shard, Values: v.Encoded})
+}
+
+func newStagedValues(encoded, idempotencyKey []byte, values *StagedValues) *Transaction {
+	return &Transaction{Encoded: encoded, IdempotencyKey: idempotencyKey, Digest: ComputeDigest(encoded), StagedValues: values}
 }
 
 // parseStaging takes an encoding that has a valid idempotency key and is no Transaction. It returns
@@ -164,7 +175,7 @@ func parseStaging(encoded []byte) (*Transaction, error) {
 		return parseStagedValues(encoded, message)
 	}
 	if message := new(wire.StagedTransaction); message.UnmarshalVTUnsafe(encoded) == nil && len(message.Entries) > 0 {
-		return parseStagedTransaction(encoded, message)
+		return parseStagedTransaction(encoded, &Staging{body: message.Transaction, entries: message.Entries}, message.ClaimDigest)
 	}
 	return nil, errNoOperations
 }
@@ -174,34 +185,38 @@ func parseStagedValues(encoded []byte, message *wire.StagedValues) (*Transaction
 	if err != nil {
 		return nil, err
 	}
-	return newStagedValues(encoded, message, digest), nil
+	return newStagedValues(encoded, message.IdempotencyKey, &StagedValues{Shard: message.Shard, Encoded: message.Values, Digest: digest}), nil
 }
 
 // ComputeStagedDigest returns the StagedValues.Digest that belongs to values, which is StagedValues.Encoded.
 func ComputeStagedDigest(values []byte) (ledger.Hash, error) {
-	var references []byte
+	references, err := listValueReferences(values)
+	return computePartDigest(references), err
+}
+
+func listValueReferences(values []byte) (references []byte, _ error) {
 	for rest := values; len(rest) > 0; {
 		value, length := protowire.ConsumeBytes(rest)
 		if len(value) < minStagedValueBytes || len(value) > ledger.MaxValueBytes {
-			return ledger.Hash{}, errMalformedStaging
+			return nil, errMalformedStaging
 		}
 		references, rest = appendValueReference(references, value), rest[length:]
 	}
-	return computePartDigest(references), nil
+	return references, nil
 }
 
-func parseStagedTransaction(encoded []byte, message *wire.StagedTransaction) (*Transaction, error) {
-	if len(message.Entries)%entryBytes != 0 || len(message.ClaimDigest) != sha256.Size ||
-		wire.ExceedsFieldLimit((*wire.Transaction)(nil), message.Transaction, maxNestedFieldCount) {
+func parseStagedTransaction(encoded []byte, staging *Staging, claimDigest []byte) (*Transaction, error) {
+	if len(staging.entries)%staging.getEntryBytes() != 0 || len(claimDigest) != sha256.Size ||
+		wire.ExceedsFieldLimit((*wire.Transaction)(nil), staging.body, maxNestedFieldCount) {
 		return nil, errMalformedStaging
 	}
-	t, err := parseTransaction(message.Transaction, message.Transaction)
+	t, err := parseTransaction(staging.body, staging.body)
 	if err != nil {
 		return nil, errMalformedStaging
 	}
 	// Execute does not see the staged values, so the limit of written bytes must hold whatever the other operations write.
 	puts, writtenBytes := t.listStageablePuts(), len(t.Encoded)+maxIntegerBytes*len(t.Keys)
-	for entry := range slices.Chunk(message.Entries, entryBytes) {
+	for entry := range slices.Chunk(staging.entries, staging.getEntryBytes()) {
 		index := int(binary.BigEndian.Uint16(entry))
 		if index >= len(puts) || puts[index] == nil || len(puts[index].Value) > 0 {
 			return nil, errMalformedStaging
@@ -211,15 +226,15 @@ func parseStagedTransaction(encoded []byte, message *wire.StagedTransaction) (*T
 	if writtenBytes > MaxWrittenBytes {
 		return nil, errMalformedStaging
 	}
-	t.Encoded, t.Digest, t.Staging = encoded, ComputeDigest(encoded), &Staging{entries: message.Entries}
-	t.Canonical = Digests{t.Digest, message.ClaimDigest}
+	t.Encoded, t.Digest, t.Staging = encoded, ComputeDigest(encoded), staging
+	t.Canonical = Digests{t.Digest, claimDigest}
 	return t, nil
 }
 
-// HasStagedDigest reports whether digest is that of the staged form of t.
-func (t *Transaction) HasStagedDigest(digest []byte) bool {
+// HasStagedDigest reports whether digest is that of a staged form of t, in a collection with minShardCount to maxShardCount shards.
+func (t *Transaction) HasStagedDigest(digest []byte, minShardCount, maxShardCount int) bool {
 	staged := t.Stage()
-	return staged != nil && bytes.Equal(staged.Digest[:], digest)
+	return staged != nil && (bytes.Equal(staged.Digest[:], digest) || staged.hasCompactDigest(digest, minShardCount, maxShardCount))
 }
 
 // UsesStaging reports whether t is a staged transaction, or holds the values of one.

@@ -2,9 +2,11 @@ package contract
 
 import (
 	"bytes"
+	"reflect"
 	"strings"
 	"testing"
 
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/wire"
 )
@@ -43,5 +45,27 @@ func TestStagedDigestCoversTheValues(t *testing.T) {
 	forgedDigest := ComputeDigest(bytes.Replace(staged.Encoded, staged.GetClaimDigest(), otherDigest[:], 1))
 	if !IsDigestOf(staged.Digest[:], encoded) || IsDigestOf(staged.Digest[:], other) || IsDigestOf(forgedDigest[:], other) {
 		t.Error("the digest of a staged form does not identify exactly its transaction")
+	}
+}
+
+func TestCompactFormParsesToItselfAndCoversTheValues(t *testing.T) {
+	first, second := strings.Repeat("v", minStagedBytes), strings.Repeat("w", minStagedBytes)
+	encoded, swapped := encodeOperations(operations{buildPut("a", first), buildPut("b", second)}), encodeOperations(operations{buildPut("a", second), buildPut("b", first)})
+	for _, shardCount := range []int{1, 4, ledger.MaxShardCount} {
+		staged := require.Value(Parse(encoded)).StageForRules(ledger.Format5.GetRules(), shardCount)
+		parsed := require.Value(Parse(staged.Encoded))
+		if !parsed.UsesCompactStaging() || parsed.Digest != staged.Digest || !reflect.DeepEqual(parsed.Canonical, staged.Canonical) {
+			t.Errorf("with %d shards the parsed form differs from the built one", shardCount)
+		}
+		for index, values := range staged.BuildStagedValues(shardCount) {
+			if require.Value(Parse(values.Encoded)).StagedValues.Digest != parsed.ListStagedParts(shardCount)[index].Digest {
+				t.Errorf("with %d shards, part %d is stored under another digest than the form names", shardCount, index)
+			}
+		}
+		swappedDigest := ComputeDigest(swapped)
+		forgedDigest := ComputeDigest(bytes.Replace(staged.Encoded, staged.GetClaimDigest(), swappedDigest[:], 1))
+		if !IsDigestOf(staged.Digest[:], encoded) || IsDigestOf(forgedDigest[:], swapped) {
+			t.Errorf("with %d shards the digest does not identify exactly its transaction", shardCount)
+		}
 	}
 }

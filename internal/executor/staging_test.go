@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/contract"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim/fastcrypto"
 	"pinegate.example/cordon/internal/storage/kv/memorykv"
@@ -44,7 +45,7 @@ func TestStagedTransactionsMatchSerialExecution(t *testing.T) {
 			condition := &wire.Require{Key: drawKey(), Condition: wire.Condition_CONDITION_UNCHANGED_SINCE, Position: w.all.header.GetLastPosition()}
 			first := []*wire.Operation{{Kind: &wire.Operation_Require{Require: condition}}, newAdd(formatBalanceKey(1), 1)}[random.IntN(2)]
 			complete := w.all.newPallet(random.IntN(60), first)
-			staged := complete.Stage()
+			staged := complete.StageForRules([]ledger.Format{ledger.Format4, ledger.Format5}[random.IntN(2)].GetRules(), w.Parameters.ShardCount)
 			requests = append(requests, w.all.sealTransactions(staged.BuildStagedValues(w.Parameters.ShardCount)...)...)
 			uses := w.all.sealTransactions(staged, w.all.newTransaction(newCopy(0, drawKey(), drawKey(), drawKey())), complete, staged)
 			if uses = uses[:1+random.IntN(len(uses))]; random.IntN(3) == 0 {
@@ -84,14 +85,62 @@ func TestStagedTransactionNeedsExactlyItsValues(t *testing.T) {
 			log.elapsedTime += time.Minute
 		},
 	} {
-		staged := log.newPallet(0).Stage()
-		stageValues(staged.BuildStagedValues(shardCount))
-		w.requireResult(name, w.executeBlock(log, log.sealTransactions(staged)...)[0], wire.Verdict_VERDICT_NOT_EXECUTED, reasonNotStaged)
-		for _, key := range staged.Keys {
-			if w.readRecord(log, getExecutorID(key.ShardHash.GetShard(shardCount), 0), key.Name).Exists {
-				t.Fatalf("%s: %s was written", name, key.Name)
+		for _, staged := range []*contract.Transaction{log.newPallet(0).Stage(), stageCompactly(log.newPallet(0), shardCount)} {
+			stageValues(staged.BuildStagedValues(shardCount))
+			w.requireResult(name, w.executeBlock(log, log.sealTransactions(staged)...)[0], wire.Verdict_VERDICT_NOT_EXECUTED, reasonNotStaged)
+			for _, key := range staged.Keys {
+				if w.readRecord(log, getExecutorID(key.ShardHash.GetShard(shardCount), 0), key.Name).Exists {
+					t.Fatalf("%s: %s was written", name, key.Name)
+				}
 			}
 		}
+	}
+}
+
+func stageCompactly(complete *contract.Transaction, shardCount int) *contract.Transaction {
+	return complete.StageForRules(ledger.Format5.GetRules(), shardCount)
+}
+
+func TestCompactFormNeedsTrueLengthsAndShardCount(t *testing.T) {
+	w := newWorld(t, getFixture(), 1, maker)
+	for name, alterForm := range map[string]func(*wire.CompactStaging){
+		"false length":   func(form *wire.CompactStaging) { form.Entries[5]-- },
+		"omitted entry":  func(form *wire.CompactStaging) { form.Entries = form.Entries[6:] },
+		"too few shards": func(form *wire.CompactStaging) { form.ShardDigests = form.ShardDigests[:32] },
+		"one shard too many": func(form *wire.CompactStaging) {
+			form.ShardDigests = append(form.ShardDigests, make([]byte, 32)...)
+		},
+	} {
+		staged, form := stageCompactly(w.private.newPallet(0), w.Parameters.ShardCount), new(wire.CompactStaging)
+		w.commitBlock(w.private, w.private.sealTransactions(staged.BuildStagedValues(w.Parameters.ShardCount)...)...)
+		require.NoError(t, form.UnmarshalVT(staged.Encoded))
+		alterForm(form)
+		altered := require.Value(contract.Parse(wire.Encode(form)))
+		altered.Staging.Complete = staged.Staging.Complete // Only the serial model reads it.
+		results := w.executeBlock(w.private, w.private.sealTransactions(altered)...)
+		w.requireResult(name, results[0], wire.Verdict_VERDICT_NOT_EXECUTED, reasonNotStaged)
+	}
+}
+
+// An upgrade can separate the two forms of one transaction.
+func TestCompleteRetryRecognizesEitherStagedForm(t *testing.T) {
+	w := newWorld(t, getFixture(), 1, maker)
+	for firstIndex := range 2 {
+		complete := w.private.newPallet(0)
+		forms := []*contract.Transaction{complete.Stage(), stageCompactly(complete, w.Parameters.ShardCount)}
+		first, second := forms[firstIndex], forms[1-firstIndex]
+		w.commitBlock(w.private, w.private.sealTransactions(append(first.BuildStagedValues(w.Parameters.ShardCount), first)...)...)
+		w.commitBlock(w.private, w.private.sealTransactions(second.BuildStagedValues(w.Parameters.ShardCount)...)...)
+		w.requireResult("other form", w.executeBlock(w.private, w.private.sealTransactions(second)...)[0], wire.Verdict_VERDICT_NOT_EXECUTED, reasonNotStaged)
+		w.requireResult("complete", w.executeBlock(w.private, w.private.sealTransactions(complete)...)[0], wire.Verdict_VERDICT_APPLIED, 0)
+	}
+}
+
+func TestCompactStagingIsMalformedInFormat4(t *testing.T) {
+	w := newWorld(t, newFixtureInFormat(ledger.Format4, fastcrypto.NewSuite(), 2, 1<<30, 0), 1, maker)
+	staged := stageCompactly(w.private.newPallet(0), 2)
+	for _, result := range w.executeBlock(w.private, w.private.sealTransactions(append(staged.BuildStagedValues(2), staged)...)...) {
+		w.requireResult("format 4", result, wire.Verdict_VERDICT_NOT_EXECUTED, wire.Reason_REASON_MALFORMED)
 	}
 }
 

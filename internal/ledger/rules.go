@@ -176,6 +176,8 @@ type Rules struct {
 	RequiresStepsPrefix bool
 	// StagesValues: a client may store the large values of a cross-shard transaction on their shards beforehand.
 	StagesValues bool
+	// HasCompactStaging: a staged transaction may have one digest for each shard, instead of one for each value.
+	HasCompactStaging bool
 
 	// Contracts.
 

@@ -18,6 +18,7 @@ func buildFormat5Rules() Rules {
 	// Outcomes and retries.
 
 	// Budgets.
+	rules.HasCompactStaging = true
 	rules.ScalesQueryBudget = true
 
 	// Contracts.

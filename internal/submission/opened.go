@@ -63,7 +63,8 @@ func (o *Opened) ApplyLimits(rules *ledger.Rules) {
 		return
 	}
 	for index, transaction := range o.Transactions {
-		if transaction != nil && (transaction.IsTooWide(rules) || transaction.UsesStaging() && !rules.StagesValues) {
+		if transaction != nil && (transaction.IsTooWide(rules) || transaction.UsesStaging() && !rules.StagesValues ||
+			transaction.UsesCompactStaging() && !rules.HasCompactStaging) {
 			o.Transactions[index] = nil
 		}
 	}

@@ -156,6 +156,102 @@ func (x *StagedTransaction) GetClaimDigest() []byte {
 	return nil
 }
 
+// CompactStaging has one digest for each shard instead of each value, since format 5. It replaces StagedValues
+// if it has values, and otherwise StagedTransaction.
+type CompactStaging struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	IdempotencyKey []byte                 `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	Shard          uint32                 `protobuf:"varint,45,opt,name=shard,proto3" json:"shard,omitempty"`
+	Values         []byte                 `protobuf:"bytes,46,opt,name=values,proto3" json:"values,omitempty"`
+	Transaction    []byte                 `protobuf:"bytes,47,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// The entries of a StagedTransaction without their digests.
+	Entries     []byte `protobuf:"bytes,48,opt,name=entries,proto3" json:"entries,omitempty"`
+	ClaimDigest []byte `protobuf:"bytes,49,opt,name=claim_digest,json=claimDigest,proto3" json:"claim_digest,omitempty"`
+	// For each shard of the collection, 32 bytes: the digest of the lengths and digests of its values.
+	ShardDigests  []byte `protobuf:"bytes,50,opt,name=shard_digests,json=shardDigests,proto3" json:"shard_digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompactStaging) Reset() {
+	*x = CompactStaging{}
+	mi := &file_cordon_v1_staging_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompactStaging) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompactStaging) ProtoMessage() {}
+
+func (x *CompactStaging) ProtoReflect() protoreflect.Message {
+	mi := &file_cordon_v1_staging_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompactStaging.ProtoReflect.Descriptor instead.
+func (*CompactStaging) Descriptor() ([]byte, []int) {
+	return file_cordon_v1_staging_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CompactStaging) GetIdempotencyKey() []byte {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return nil
+}
+
+func (x *CompactStaging) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *CompactStaging) GetValues() []byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *CompactStaging) GetTransaction() []byte {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
+func (x *CompactStaging) GetEntries() []byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *CompactStaging) GetClaimDigest() []byte {
+	if x != nil {
+		return x.ClaimDigest
+	}
+	return nil
+}
+
+func (x *CompactStaging) GetShardDigests() []byte {
+	if x != nil {
+		return x.ShardDigests
+	}
+	return nil
+}
+
 var File_cordon_v1_staging_proto protoreflect.FileDescriptor
 
 const file_cordon_v1_staging_proto_rawDesc = "" +
@@ -169,7 +265,15 @@ const file_cordon_v1_staging_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\x01 \x01(\fR\x0eidempotencyKey\x12 \n" +
 	"\vtransaction\x18* \x01(\fR\vtransaction\x12\x18\n" +
 	"\aentries\x18+ \x01(\fR\aentries\x12!\n" +
-	"\fclaim_digest\x18, \x01(\fR\vclaimDigestB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
+	"\fclaim_digest\x18, \x01(\fR\vclaimDigest\"\xeb\x01\n" +
+	"\x0eCompactStaging\x12'\n" +
+	"\x0fidempotency_key\x18\x01 \x01(\fR\x0eidempotencyKey\x12\x14\n" +
+	"\x05shard\x18- \x01(\rR\x05shard\x12\x16\n" +
+	"\x06values\x18. \x01(\fR\x06values\x12 \n" +
+	"\vtransaction\x18/ \x01(\fR\vtransaction\x12\x18\n" +
+	"\aentries\x180 \x01(\fR\aentries\x12!\n" +
+	"\fclaim_digest\x181 \x01(\fR\vclaimDigest\x12#\n" +
+	"\rshard_digests\x182 \x01(\fR\fshardDigestsB'Z%pinegate.example/cordon/internal/wireb\x06proto3"
 
 var (
 	file_cordon_v1_staging_proto_rawDescOnce sync.Once
@@ -183,10 +287,11 @@ func file_cordon_v1_staging_proto_rawDescGZIP() []byte {
 	return file_cordon_v1_staging_proto_rawDescData
 }
 
-var file_cordon_v1_staging_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_cordon_v1_staging_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_cordon_v1_staging_proto_goTypes = []any{
 	(*StagedValues)(nil),      // 0: cordon.v1.StagedValues
 	(*StagedTransaction)(nil), // 1: cordon.v1.StagedTransaction
+	(*CompactStaging)(nil),    // 2: cordon.v1.CompactStaging
 }
 var file_cordon_v1_staging_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -207,7 +312,7 @@ func file_cordon_v1_staging_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cordon_v1_staging_proto_rawDesc), len(file_cordon_v1_staging_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1343,7 +1343,7 @@ const file_cordon_v1_transaction_proto_rawDesc = "" +
 	"revocation\x18\x0e \x01(\v2\x1b.cordon.v1.SignedRevocationR\n" +
 	"revocation\x12&\n" +
 	"\x05query\x18\x0f \x01(\v2\x10.cordon.v1.QueryR\x05queryB\x0e\n" +
-	"\f_fence_shardJ\x04\b(\x10-J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x83\x01\n" +
+	"\f_fence_shardJ\x04\b(\x103J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x83\x01\n" +
 	"\bKeyClaim\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\fR\x0eidempotencyKey\x12\x16\n" +
 	"\x06digest\x18\x06 \x01(\fR\x06digest\x12\x1d\n" +

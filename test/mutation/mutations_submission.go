@@ -22,6 +22,8 @@ var submissionMutations = []mutation{
 	{"Submission: format 2 keeps its key limit", "internal/contract/width.go", "len(t.Keys) > ledger.MaxFormat2Keys || ", ""},
 	disable("Staging: every part exists", "internal/executor/apply/transaction.go", "s.lacksStagedValues(t)"),
 	disable("Staging: readers get the values", "internal/executor/plan/staging.go", "slices.ContainsFunc(part.KeyIndexes, isRead)"),
+	{"Staging: a compact form's lengths are true", "internal/contract/compact_staging.go", "slices.Concat(lengths, shardDigest[:])", "shardDigest[:]"},
+	disable("Staging: a compact form has the shard count", "internal/executor/plan/staging.go", "!t.Body.Staging.FitsShardCount(shardCount)"),
 	{"Staging: a part's digest covers its values", "internal/contract/staging.go", "sha256.Sum256(value)", "sha256.Sum256(nil)"},
 	{"Sessions: an underived one is validated", "internal/executor/sessions.go", "thresholddh.ParseBase(encapsulation) == nil", "thresholddh.PointSize == 0"},
 	disable("Reply: within its reservation", "internal/submission/reply.go", "requiredBytes > o.GetReservedBytes(index)"),

@@ -65,7 +65,8 @@ func (r *Run) setDigests(record *wire.Outcome, t *plan.Transaction) {
 func (r *Run) hasSameEncoding(record *wire.Outcome, t *plan.Transaction) bool {
 	return bytes.Equal(record.TransactionDigest, t.Body.Digest[:]) ||
 		r.environment.Rules.ComparesCanonicalCalls && bytes.Equal(record.TransactionDigest, t.Body.Canonical.Digest[:]) ||
-		r.environment.Rules.StagesValues && bytes.Equal(record.UnboundDigest, t.Body.Digest[:]) && t.Body.HasStagedDigest(record.TransactionDigest)
+		r.environment.Rules.StagesValues && bytes.Equal(record.UnboundDigest, t.Body.Digest[:]) &&
+			t.Body.HasStagedDigest(record.TransactionDigest, r.Block.ShardCount, r.Block.ShardCount)
 }
 
 // hasSameCalls reports whether t has calls, and record is that of t under any contract versions.

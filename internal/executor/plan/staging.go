@@ -48,6 +48,10 @@ func (s *Section) admitStagedParts(shardCount int) {
 		if !t.IsAdmitted() || t.Body.Staging == nil {
 			continue
 		}
+		if !t.Body.Staging.FitsShardCount(shardCount) {
+			t.Rejection = wire.Reason_REASON_VALUES_NOT_STAGED
+			continue
+		}
 		for _, part := range t.Body.ListStagedParts(shardCount) {
 			t.StagedParts = append(t.StagedParts, StagedPart{StagedPart: part})
 		}
