@@ -31,12 +31,12 @@ type BatchSummary struct {
 	AllowsStaleReads bool
 }
 
-// EncodeSummary returns the encoded wire.BatchSummary of a single-shard batch.
+// EncodeSummary returns the encoded wire.BatchSummary.
 func (s *BatchSummary) EncodeSummary() []byte {
 	fields := &wire.BatchSummary{
 		Digest: s.Digest[:], Origin: uint32(s.Origin), BaseHeight: s.BaseHeight,
 		TransactionCount: uint32(s.TransactionCount), ByteCount: uint32(s.ByteCount), ReservedBytes: s.ReservedBytes,
-		StepBytes: s.StepBytes, AllowsStaleReads: s.AllowsStaleReads,
+		StepBytes: s.StepBytes, AllowsStaleReads: s.AllowsStaleReads, IsCrossShard: s.Section != s.Origin.Cluster().Shard,
 	}
 	for _, minimum := range s.Minimums {
 		fields.Minimums = append(fields.Minimums,
@@ -45,7 +45,7 @@ func (s *BatchSummary) EncodeSummary() []byte {
 	return wire.Encode(fields)
 }
 
-// ParseBatchSummary decodes the summary of a single-shard batch of collection.
+// ParseBatchSummary decodes the summary of a batch of collection.
 // Only an availability certificate shows that the summary is true.
 func (p Parameters) ParseBatchSummary(collection *Collection, encoded []byte) (*BatchSummary, error) {
 	if limit := 96 + 24*collection.getMaxMinimumCount(); len(encoded) > limit {
@@ -63,6 +63,9 @@ func (p Parameters) ParseBatchSummary(collection *Collection, encoded []byte) (*
 		Digest: digest, Origin: NodeID(fields.Origin), Section: NodeID(fields.Origin).Cluster().Shard,
 		BaseHeight: fields.BaseHeight, TransactionCount: int(fields.TransactionCount), ByteCount: int(fields.ByteCount),
 		ReservedBytes: fields.ReservedBytes, StepBytes: fields.StepBytes, AllowsStaleReads: fields.AllowsStaleReads,
+	}
+	if fields.IsCrossShard {
+		summary.Section = p.ShardCount
 	}
 	for _, minimum := range fields.Minimums {
 		summary.Minimums = append(summary.Minimums, Minimum{CollectionID(minimum.Collection), minimum.Position})

@@ -60,6 +60,8 @@ type Rules struct {
 	HasReplyReservations bool
 	// HasRemoteSections: the voters of a private collection hold only the digests of other shards' batches.
 	HasRemoteSections bool
+	// CertifiesCrossBatches: in a private collection, the availability votes of its origin's cluster may replace the voters' check of a cross-shard batch.
+	CertifiesCrossBatches bool
 	// HasLanes: a voter of a shared collection may hold a single-shard batch through the reports of that shard's cluster.
 	HasLanes bool
 	// RotatesAuthorities: a header names the authority keys that verify its block's changes, credentials, revocations and attestations.

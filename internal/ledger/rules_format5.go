@@ -8,6 +8,7 @@ func buildFormat5Rules() Rules {
 	rules.CountsPerShard, rules.MaxTotalBlockBytes = true, MaxTotalBlockBytes
 
 	// Ordering.
+	rules.CertifiesCrossBatches = true
 	rules.HasLanes = true
 	rules.RotatesAuthorities = true
 	rules.HasSingleHeaderMessage = true

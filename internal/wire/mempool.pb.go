@@ -319,8 +319,10 @@ type BatchSummary struct {
 	StepBytes uint32 `protobuf:"varint,21,opt,name=step_bytes,json=stepBytes,proto3" json:"step_bytes,omitempty"`
 	// Since format 4: each of its submissions that has a minimum has ReadExtension.allows_stale_reads.
 	AllowsStaleReads bool `protobuf:"varint,22,opt,name=allows_stale_reads,json=allowsStaleReads,proto3" json:"allows_stale_reads,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Since format 5. A vote for such a batch states only that its signer has verified it, or is exempt.
+	IsCrossShard  bool `protobuf:"varint,23,opt,name=is_cross_shard,json=isCrossShard,proto3" json:"is_cross_shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BatchSummary) Reset() {
@@ -412,6 +414,13 @@ func (x *BatchSummary) GetStepBytes() uint32 {
 func (x *BatchSummary) GetAllowsStaleReads() bool {
 	if x != nil {
 		return x.AllowsStaleReads
+	}
+	return false
+}
+
+func (x *BatchSummary) GetIsCrossShard() bool {
+	if x != nil {
+		return x.IsCrossShard
 	}
 	return false
 }
@@ -1084,7 +1093,7 @@ const file_cordon_v1_mempool_proto_rawDesc = "" +
 	"\fBlockDigests\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\adigests\x18\x02 \x01(\fR\adigests\x12-\n" +
-	"\x12recovered_orderers\x18\x03 \x03(\rR\x11recoveredOrderersJ\x04\b\x04\x10\x05\"\xd7\x02\n" +
+	"\x12recovered_orderers\x18\x03 \x03(\rR\x11recoveredOrderersJ\x04\b\x04\x10\x05\"\xfd\x02\n" +
 	"\fBatchSummary\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\rR\x06origin\x12\x1f\n" +
@@ -1097,7 +1106,8 @@ const file_cordon_v1_mempool_proto_rawDesc = "" +
 	"\x0ereserved_bytes\x18\f \x01(\rR\rreservedBytes\x12\x1d\n" +
 	"\n" +
 	"step_bytes\x18\x15 \x01(\rR\tstepBytes\x12,\n" +
-	"\x12allows_stale_reads\x18\x16 \x01(\bR\x10allowsStaleReads\"=\n" +
+	"\x12allows_stale_reads\x18\x16 \x01(\bR\x10allowsStaleReads\x12$\n" +
+	"\x0eis_cross_shard\x18\x17 \x01(\bR\fisCrossShard\"=\n" +
 	"\rReadExtension\x12,\n" +
 	"\x12allows_stale_reads\x18\x16 \x01(\bR\x10allowsStaleReads\"\x85\x01\n" +
 	"\x10AvailabilityVote\x12\x16\n" +

@@ -261,6 +261,18 @@ func (m *BatchSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCrossShard {
+		i--
+		if m.IsCrossShard {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.AllowsStaleReads {
 		i--
 		if m.AllowsStaleReads {
@@ -1033,6 +1045,9 @@ func (m *BatchSummary) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StepBytes))
 	}
 	if m.AllowsStaleReads {
+		n += 3
+	}
+	if m.IsCrossShard {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2069,6 +2084,26 @@ func (m *BatchSummary) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowsStaleReads = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCrossShard", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCrossShard = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4110,6 +4145,26 @@ func (m *BatchSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AllowsStaleReads = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCrossShard", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCrossShard = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,7 +31,12 @@ func (m *member) isExempt(batch *ledger.Batch) bool {
 	return IsExempt(m.Directory.Parameters, m.Self, &batch.BatchSummary)
 }
 
-// isPostponed reports whether the pool holds e's body under an exemption, and has not started to verify it.
+// mayOmitVerification reports whether this voter is exempt for batch, or expects its certificate.
+func (m *member) mayOmitVerification(batch *ledger.Batch) bool {
+	return m.isExempt(batch) || m.expectsCertificate(batch)
+}
+
+// isPostponed reports whether the pool holds e's body, and has not started to verify it because of mayOmitVerification.
 func (e *entry) isPostponed() bool { return e.state == stateVerifying && len(e.verifiers) == 0 }
 
 // getPostponementTimeout takes Replica.GetLeaderTimeout, which scans the requests of all members' orderers. A scan of the queue calls that once.
@@ -39,11 +44,11 @@ func (p *pool) getPostponementTimeout(leaderTimeout time.Duration) time.Duration
 	return leaderTimeout/2 + p.log.GetBlockInterval()
 }
 
-// canPostpone reports whether this voter is exempt from verifying e, and has no need to propose or forward it yet.
+// canPostpone reports whether this voter expects a certificate for e, or is exempt from verifying it and has no need to propose or forward it yet.
 // Both need a verdict: a forged batch would otherwise cost an honest leader its term.
 func (p *pool) canPostpone(e *entry, timeout time.Duration) bool {
 	leader := p.log.GetLeader()
-	return p.isExempt(e.body) && !e.isUrgent && leader != p.Self && !p.env.IsLinkDown(leader) &&
+	return (p.isExempt(e.body) && leader != p.Self || p.expectsCertificate(e.body)) && !e.isUrgent && !p.env.IsLinkDown(leader) &&
 		timing.GetRemaining(timeout, e.since, p.env.Now()) > 0
 }
 
