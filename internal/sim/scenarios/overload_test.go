@@ -84,10 +84,11 @@ func TestBurstOfLargeValuesIsNotLimitedByBlockInterval(t *testing.T) {
 	})
 }
 
-// With a round trip of 80 ms between the voters, the leader needs seconds for the 35 blocks that the origins admit.
+// With a round trip of 80 ms between the voters, the leader needs seconds for the 35 blocks that the origins admit in format 4.
+// The blocks of later formats hold four times as much.
 func TestBacklogOfFullBlocksCausesNoLeaderChange(t *testing.T) {
 	require.SkipIfShort(t)
-	runSeed(t, 0, newSpeedTopology(4, "a"), func(s *scenario) {
+	runInBothFormats(t, newSpeedTopology(4, "a"), func(s *scenario) {
 		collection := s.FindCollection("a")
 		s.startOnVirtualMachines()
 		s.delayLinks(40*time.Millisecond, func(from, to ledger.NodeID) bool {
@@ -98,7 +99,11 @@ func TestBacklogOfFullBlocksCausesNoLeaderChange(t *testing.T) {
 		load.sendPuts(outboxPutCount, 4000)
 		load.sendPuts(400, 400)
 		load.awaitAnswers()
-		s.requireTrue(load.maxLatency > 3*time.Second, "the load caused no backlog of seconds")
+		minLatency := 3 * time.Second
+		if s.getTip(collection).GetRules().CountsPerShard {
+			minLatency /= 4
+		}
+		s.requireTrue(load.maxLatency > minLatency, "the load caused no backlog of %v", minLatency)
 		s.requireTerm(collection, term)
 	})
 }
