@@ -64,6 +64,8 @@ Messages were 14 ms of that, session keys 2.6, and execution 2. Earlier blocks n
 - **T6: one starved node that a company needs.** The drops of a run were all in one company. In the second run, a shard's only filter of row 0 had 0.44 of a core. In the third, an executor had half of its CPU time,
   and a bare round trip to it took 85 ms at the p99. The other shards then waited up to 0.4 s for an exchange, and certified after up to 1.5 s. In both, the firewall stage settled at 1.7 to 3 s, about twice the slowest certifications.
 - **T6 without such a node: too few blocks.** In the first run the clusters went from 404 to 125 blocks a second, with two thirds of their cores idle. Small shared collections waited up to 450 ms for the pacer.
+- **T4: a delay that outlasted its cause.** The miss was in one company, whose slow executor had raised the delays while nodes were killed. For the next 10 s, three of its shards kept private deadlines of 136 to 290 ms,
+  although row 1 certified within 27 ms at the p99 and no budget was spent. Their firewall stage took 222 ms at the median, against 53 on the fourth shard. Batching and ordering took 44.
 - **T2** was met in the first run. We have not found what made the other two slower.
 
 ## Bounds on two further changes
