@@ -90,7 +90,8 @@ func TestIntervalFollowsLateReleasesIfItSavesBlocks(t *testing.T) {
 		"late":                {10, 145, 62},
 		"late and small":      {60, 170, 0},
 		"very late and small": {60, 450, 187},
-		"very late":           {10, 800, 187},
+		"very late":           {10, 800, 250},
+		"seconds late":        {10, 3000, 375},
 		"very late and rare":  {200, 2000, 500},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -102,18 +103,22 @@ func TestIntervalFollowsLateReleasesIfItSavesBlocks(t *testing.T) {
 			punctual.requireRequest(t, 0)
 			late.latency = maxUnloadedLatency
 			runReleaseLoads(b, 300*time.Millisecond, late, punctual)
+			late.requireRequest(t, selectStep(time.Duration(test.expectedMs+1)*time.Millisecond).getInterval())
+			runReleaseLoads(b, ratePeriod, late, punctual)
 			late.requireRequest(t, 0)
 		})
 	}
 }
 
-func TestStoppedExecutorsWithdrawTheInterval(t *testing.T) {
+func TestMissingReleasesRaiseTheIntervalUntilExecutorsCountAsStopped(t *testing.T) {
 	b, _ := newTestBudget()
 	load := newReleaseLoad(b, partnerCluster.Company, 10*time.Millisecond, 300*time.Millisecond)
 	runReleaseLoads(b, time.Second, load)
 	load.requireRequest(t, 4*minInterval)
 	load.latency = time.Hour
-	runReleaseLoads(b, MaxInterval+time.Second, load)
+	runReleaseLoads(b, 1500*time.Millisecond, load)
+	load.requireRequest(t, 12*minInterval)
+	runReleaseLoads(b, 2*MaxInterval, load)
 	load.requireRequest(t, 0)
 }
 

@@ -88,6 +88,10 @@ func (w *Slowdown) AddBlock(height uint64, work time.Duration, hasRelease bool, 
 		w.progressAt = now
 	}
 	w.window.noteDelivered(height, float64(work), hasRelease, now)
+	// A backlog also delays the release that would show it.
+	if owed := w.window.owed; len(owed) > 0 && owed[0].getDelay(now) >= 2*maxPeriod && timing.GetRemaining(MaxInterval, w.progressAt, now) > 0 {
+		w.interval.raiseStep(owed[0].getDelay(now), now)
+	}
 	w.updateRequest(voters)
 }
 
@@ -95,7 +99,7 @@ func (w *Slowdown) AddBlock(height uint64, work time.Duration, hasRelease bool, 
 func (w *Slowdown) NoteAnswered(height uint64, voters []ledger.NodeID) (hasChanged bool) {
 	if now := w.budget.env.Now(); height > w.window.answeredHeight {
 		if last, found := w.window.noteAnswered(height, now); found {
-			w.interval.addSample(last.getDelay(now), now)
+			w.interval.noteRelease(last.getDelay(now), now)
 		}
 		w.progressAt = now
 		var lag time.Duration
