@@ -40,8 +40,9 @@ type snapshotRunner struct {
 	isExecutionWaiting bool
 }
 
-// snapshotPace spreads the remaining work of a pending snapshot over the log through its checkpoint. An executor that
-// cannot compute it at that pace executes more slowly, so no block waits for more work than its own cost accounts for.
+// snapshotPace spreads the remaining work of a pending snapshot over two thirds of the log through its checkpoint. An executor
+// that cannot compute it at that pace executes more slowly, so no block waits for more work than its own cost accounts for.
+// The last third is the reserve for a restart, which loses the current window: the new pace is at most three times the old one.
 type snapshotPace struct {
 	height uint64
 	// The builder had startProgress at startLogCost.
@@ -55,7 +56,8 @@ func (p snapshotPace) isOverdue(schedule *wire.SnapshotSchedule, logCost uint64)
 		return false
 	}
 	maxCost := snapshot.EstimateMaxPendingCost(schedule)
-	elapsedFraction := min(float64(logCost-p.startLogCost)/float64(schedule.DueLogCost-p.startLogCost), 1)
+	allowedCost := float64(schedule.DueLogCost-p.startLogCost) * snapshot.ScanFactor / minScanFactor
+	elapsedFraction := min(float64(logCost-p.startLogCost)/allowedCost, 1)
 	return p.progress+maxDeficitCost < p.startProgress+uint64(elapsedFraction*float64(maxCost-min(p.startProgress, maxCost)))
 }
 

@@ -2,6 +2,7 @@ package statesync
 
 import (
 	"encoding/binary"
+	"math"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 func TestWaitForSnapshotDoesNotGrowWithItsCost(t *testing.T) {
 	const blockCost, stepCost = 1 << 20, 1 << 20
 	for _, snapshotCost := range []uint64{1 << 30, 100 << 30} {
-		for startLogCost, slope := range map[uint64]uint64{0: snapshot.ScanFactor, snapshotCost / 4: 2 * snapshot.ScanFactor} {
+		for startLogCost, slope := range map[uint64]uint64{0: minScanFactor, snapshotCost / 4: 2 * minScanFactor} {
 			schedule := &wire.SnapshotSchedule{Pending: &wire.Snapshot{Height: 1}, DueLogCost: snapshotCost / snapshot.ScanFactor}
 			pace, maxWaitCost := snapshotPace{height: 1, startLogCost: startLogCost}, uint64(0)
 			for logCost := startLogCost; logCost <= schedule.DueLogCost; logCost += blockCost {
@@ -31,6 +32,34 @@ func TestWaitForSnapshotDoesNotGrowWithItsCost(t *testing.T) {
 			if remainingCost := snapshotCost - pace.progress; maxWaitCost > slope*blockCost+stepCost || remainingCost > maxDeficitCost {
 				t.Errorf("snapshot of cost %d from log cost %d: a block waited for %d, and the checkpoint for %d", snapshotCost, startLogCost, maxWaitCost, remainingCost)
 			}
+		}
+	}
+}
+
+// Each restart comes one block before the snapshot would be complete, and loses all of its progress.
+func TestWaitAfterRestartDoesNotGrowWithSnapshotCost(t *testing.T) {
+	const blockCost, stepCost = 1 << 20, 1 << 20
+	for _, snapshotCost := range []uint64{4 << 30, 100 << 30} {
+		schedule := &wire.SnapshotSchedule{Pending: &wire.Snapshot{Height: 1}, DueLogCost: snapshotCost / snapshot.ScanFactor}
+		logCost := uint64(0)
+		for restartCount, maxWaitCost := range []uint64{math.MaxUint64, 10 * blockCost, 28 * blockCost} {
+			for pace := (snapshotPace{height: 1, startLogCost: logCost}); pace.progress+maxDeficitCost < snapshotCost; {
+				previousProgress := pace.progress
+				for logCost += blockCost; pace.isOverdue(schedule, logCost); {
+					pace.progress += stepCost
+				}
+				waitCost := pace.progress - previousProgress
+				if logCost >= schedule.DueLogCost {
+					waitCost = snapshotCost - previousProgress
+				}
+				if waitCost > maxWaitCost {
+					t.Fatalf("snapshot of cost %d after %d restarts: a block waited for %d, expected at most %d", snapshotCost, restartCount, waitCost, maxWaitCost)
+				}
+				if logCost >= schedule.DueLogCost {
+					break
+				}
+			}
+			logCost -= blockCost
 		}
 	}
 }
