@@ -91,9 +91,11 @@ func TestCheckBackupFindsChangedByteInTableOrBlobFile(t *testing.T) {
 	}
 }
 
-// Pebble keeps the values of a key's older versions in separate blocks of the table.
+// A table of v0.4.0 keeps the values of a key's older versions in separate blocks.
 func TestCheckBackupFindsChangedByteInOlderVersion(t *testing.T) {
-	store, path := openTestStore(t, t.TempDir(), LogOptions()), filepath.Join(t.TempDir(), "backup")
+	options := LogOptions()
+	options.writesValueBlocks = true
+	store, path := openTestStore(t, t.TempDir(), options), filepath.Join(t.TempDir(), "backup")
 	olderValue := bytes.Repeat([]byte("older"), 20)
 	var batch kv.Batch
 	batch.Set([]byte("key"), 1, olderValue)

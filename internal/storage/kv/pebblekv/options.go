@@ -52,6 +52,8 @@ type Options struct {
 	firstLevelBytes, minTableBytes int64
 	// blobValueBytes is the size from which a value goes to a blob file.
 	blobValueBytes int
+	// writesValueBlocks lets a test write the tables of v0.4.0, which keep each key's older versions in separate blocks.
+	writesValueBlocks bool
 }
 
 // LogOptions suits an orderer: large incompressible values under ascending keys,
@@ -101,6 +103,10 @@ func (o Options) buildPebbleOptions() *pebble.Options {
 	options.Experimental.FileCacheShards = 4
 	// Reads must not trigger compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
+	// An orderer's headers are versions of one key. Pebble would buffer all but the newest until their table is complete.
+	options.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{DisableValueSeparationBySuffix: !o.writesValueBlocks}, nil, nil
+	}
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		// Compactions move references to blob files instead of the values. A blob
 		// file is never rewritten, and is deleted with its last reference.

@@ -1,7 +1,6 @@
 package pebblekv
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -12,9 +11,9 @@ import (
 	"pinegate.example/cordon/internal/storage/kv"
 )
 
-// An orderer stores its headers as versions of one key. Pebble puts all but the newest in value blocks, which it
+// An orderer stores its headers as versions of one key. By default Pebble puts all but the newest in value blocks, which it
 // buffers until their table is complete. maxGrowthRatio is BenchmarkMemory's limit for the whole resident peak.
-func TestKnownBugCompactionBufferGrowsWithLogHeight(t *testing.T) {
+func TestCompactionBufferDoesNotGrowWithLogHeight(t *testing.T) {
 	const blockCount, headerBytes, maxGrowthRatio = 1024, 300, 1.1
 	options := LogOptions()
 	options.FileSystem, options.DisablesCompactions = vfs.NewMem(), true
@@ -37,10 +36,8 @@ func TestKnownBugCompactionBufferGrowsWithLogHeight(t *testing.T) {
 			bufferedBytes[index] = max(bufferedBytes[index], table.Properties.ValueBlocksSize)
 		}
 	}
-	var violation error
 	if float64(bufferedBytes[1]) > maxGrowthRatio*float64(bufferedBytes[0]) {
-		violation = fmt.Errorf("one table's value blocks grew from %d to %d bytes at height %d, expected a ratio of at most %v",
+		t.Errorf("one table's value blocks grew from %d to %d bytes at height %d, expected a ratio of at most %v",
 			bufferedBytes[0], bufferedBytes[1], height, maxGrowthRatio)
 	}
-	require.ExpectFailure(t, violation, "value blocks grew")
 }
