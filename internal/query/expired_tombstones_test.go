@@ -167,3 +167,89 @@ func TestScanPageWithoutExpiredTombstoneHoldsAtNoEarlierPosition(t *testing.T) {
 		}
 	}
 }
+
+// holdBackBase tells the first shard of a base with expiry that it does not install, and completes the maintenance.
+func (l *testLedger) holdBackBase(expiry snapshot.TombstoneExpiry) {
+	store := l.shards[0].store
+	require.NoError(l.t, store.SetExpiryHorizon(collectionID, 0, &wire.Snapshot{Base: &wire.BaseOrigin{TombstoneExpiry: expiry}}))
+	for store.NeedsMaintenance() {
+		require.NoError(l.t, store.Maintain())
+	}
+}
+
+func TestScanWorkDoesNotGrowWithTombstonesOfHeldBackBases(t *testing.T) {
+	const maxMoveCount = 300
+	for _, keyCount := range []int{5000, 50_000} {
+		l := newLedgerWithGenesis(t, 0)
+		for firstIndex := 0; firstIndex < keyCount; firstIndex += 1000 {
+			writes := map[string][]byte{"job/25000+": []byte("open")}
+			for index := range 1000 {
+				writes[fmt.Sprintf("job/%05d", firstIndex+index)] = nil
+			}
+			l.addBlock(transaction{writes: writes})
+		}
+		var expiry snapshot.TombstoneExpiry
+		for step := range 3 {
+			expiry = expiry.AddPoint(&wire.HorizonPoint{Height: l.height, Position: l.position, LogTimeNs: int64(step)})
+			// These flush the tombstones, which a scan passes one at a time in a memtable.
+			for index := range 4000 {
+				l.addBlock(transaction{writes: map[string][]byte{fmt.Sprint("other/", step, index): {1}}})
+			}
+			l.holdBackBase(expiry)
+		}
+		for _, isReversed := range []bool{false, true} {
+			scan := &wire.Query{Kind: &wire.Query_Scan{Scan: &wire.ScanQuery{Prefix: []byte("job/")}}}
+			scan.GetScan().ProtoReflect().SetUnknown(wire.Encode(&wire.ScanOrder{IsReversed: isReversed}))
+			l.shards[0].moveCount = 0
+			if page, _ := l.answerWithExpiry(scan, expiry, 2); page.RowCount != 1 || l.shards[0].moveCount > maxMoveCount {
+				t.Errorf("%d tombstones, isReversed %t: %d rows took %d moves, expected 1 row and at most %d moves", keyCount, isReversed, page.RowCount, l.shards[0].moveCount, maxMoveCount)
+			}
+		}
+	}
+}
+
+// Deletes cover long ranges, into which later blocks write single keys. Some queries have the previous expiry, as those of a dependent that lags.
+func TestPagesDoNotDependOnDeletedRanges(t *testing.T) {
+	const keyCount = 6000
+	random := rand.New(rand.NewPCG(3, 4))
+	reference, subject := newLedgerWithGenesis(t, keyCount/3), newLedgerWithGenesis(t, keyCount/3)
+	store := subject.shards[0].store
+	var expiries []snapshot.TombstoneExpiry
+	var expiry snapshot.TombstoneExpiry
+	var bases []*wire.Snapshot
+	for step := range 10 {
+		for blockIndex := range 12 {
+			writes, firstIndex := map[string][]byte{}, random.IntN(keyCount)
+			for index := 0; index < 900 && blockIndex < 8 && step%4 == 0; index++ {
+				writes[fmt.Sprintf("job/%05d", (firstIndex+index)%keyCount)] = nil
+			}
+			for index := range 700 {
+				writes[fmt.Sprint("other/", step, blockIndex, index)] = []byte{1}
+			}
+			writes[fmt.Sprintf("job/%05d", random.IntN(keyCount))] = [][]byte{nil, {1}}[random.IntN(2)]
+			reference.addBlock(transaction{writes: writes})
+			subject.addBlock(transaction{writes: writes})
+			// The maintenance stops at any step, so that flushes interrupt a pass.
+			for count := random.IntN(150); count > 0 && store.NeedsMaintenance(); count-- {
+				require.NoError(t, store.Maintain())
+			}
+			for index := 0; index < 8 && step > 0; index++ {
+				used := expiries[max(len(expiries)-1-index%2, 0)]
+				request := drawQuery(random, keyCount, expiry.GetPosition()+1, subject.position)
+				expected, expectedSecond := reference.answerWithExpiry(request, used, 64)
+				if actual, second := subject.answerWithExpiry(request, used, 64); !bytes.Equal(wire.Encode(actual), wire.Encode(expected)) || !bytes.Equal(wire.Encode(second), wire.Encode(expectedSecond)) {
+					t.Fatalf("in step %d, %v returned\n%v\nexpected\n%v", step, request, actual, expected)
+				}
+			}
+		}
+		expiry = expiry.AddPoint(&wire.HorizonPoint{Height: subject.height, Position: subject.position, LogTimeNs: random.Int64()})
+		expiries, bases = append(expiries, expiry), append(bases, subject.computeBase(expiry))
+		require.NoError(t, store.SetExpiryHorizon(collectionID, 0, bases[step]))
+		if step == 6 {
+			subject.installBase(bases[1])
+		}
+	}
+	if moveCount, referenceCount := subject.shards[0].moveCount, reference.shards[0].moveCount; moveCount > referenceCount*3/4 {
+		t.Errorf("the queries took %d moves, and %d without deleted ranges; expected at most three quarters", moveCount, referenceCount)
+	}
+}

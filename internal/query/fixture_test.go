@@ -39,6 +39,11 @@ func (i countingIterator) Next() bool {
 	return i.VersionIterator.Next()
 }
 
+func (i countingIterator) SkipKey(maxCount int) (olderCount int, isValid bool) {
+	*i.moveCount++
+	return i.VersionIterator.SkipKey(maxCount)
+}
+
 func (s *testShard) iterateVersions(namespace records.Namespace, start, end []byte, read func(query.Iterator)) error {
 	return s.store.IterateVersions(collectionID, namespace, start, end, func(iterator *records.VersionIterator) {
 		read(countingIterator{iterator, &s.moveCount})

@@ -22,6 +22,7 @@ type Iterator interface {
 	GetKey() (key []byte, position uint64)
 	GetValue() (data []byte, exists bool)
 	IsDeleted() bool
+	FindDeletedRange(expiry snapshot.TombstoneExpiry) (start, end []byte)
 }
 
 // BlockChanges is what a stored block changed on a shard.
@@ -234,7 +235,7 @@ func (p *pageBuilder) answerScan(scan *wire.ScanQuery) error {
 			case newestPosition > p.Horizon:
 				isValid = iterator.Seek(key, p.Horizon)
 			case p.isUnsampledTombstone(iterator):
-				_, isValid = iterator.SkipKey(0)
+				isValid = p.skipUnsampledTombstones(iterator)
 			case p.truncateIfFull():
 				p.page.ResumeKey = key
 				p.addSplitKeys(iterator, keyCount, int(min(scanRange.SplitCount, maxRangeCount)))

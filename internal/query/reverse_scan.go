@@ -26,7 +26,13 @@ func (p *pageBuilder) answerReverseScan(prefix, end []byte) error {
 	p.page.IsReversed = true
 	return p.Storage.IterateRecords(prefix, kv.GetPrefixEnd(prefix), func(iterator Iterator) {
 		for key := iterator.FindPreviousKey(end); len(key) > 0; key = iterator.FindPreviousKey(key) {
-			if !iterator.Seek(key, p.Horizon) || !isAtKey(iterator, key) || p.isUnsampledTombstone(iterator) {
+			if !iterator.Seek(key, p.Horizon) || !isAtKey(iterator, key) {
+				continue
+			}
+			if p.isUnsampledTombstone(iterator) {
+				if start, _ := iterator.FindDeletedRange(p.TombstoneExpiry); start != nil {
+					key = start
+				}
 				continue
 			}
 			if p.truncateIfFull() {

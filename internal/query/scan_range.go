@@ -30,7 +30,7 @@ func (p *pageBuilder) addSplitKeys(iterator Iterator, pageKeyCount, splitCount i
 			continue
 		}
 		if p.isUnsampledTombstone(iterator) {
-			_, isValid = iterator.SkipKey(0)
+			isValid = p.skipUnsampledTombstones(iterator)
 			continue
 		}
 		if keyCount == rangeKeyCount {

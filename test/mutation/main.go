@@ -40,7 +40,7 @@ var dependentPackages = map[string][]string{
 	"internal/orderer":            {"internal/sim/scenarios", "internal/sim"},
 	"internal/filter":             {"internal/sim/scenarios"},
 	"internal/keyring":            {"internal/deploy/provision", "internal/deploy/company"},
-	"internal/storage/records":    {"internal/deploy/company"},
+	"internal/storage/records":    {"internal/query", "internal/deploy/company"},
 	"internal/ledger":             {"internal/orderer/mempool", "internal/orderer", "internal/deploy/company", "internal/sim/scenarios"},
 	"internal/migrate":            {"test/compatibility"},
 	"internal/storage/batchlog":   {"internal/storage/votelog"},

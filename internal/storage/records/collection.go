@@ -26,6 +26,8 @@ type view struct {
 	// snapshotTables holds the installed snapshot while history has a gap.
 	history        *wire.HistoryState
 	snapshotTables table.Run
+	// deletedRanges may be nil. Only the maintenance replaces it.
+	deletedRanges *deletedRanges
 
 	// publishView derives the following.
 	runsAndGenesis []*run
@@ -83,9 +85,10 @@ type collection struct {
 	// expiryRule holds the last arguments of SetExpiryHorizon, or nil.
 	expiryRule atomic.Pointer[expiryRule]
 	// The following belong to the maintenance. indexedProgress is the last progress record that the runs cover.
-	indexedProgress []byte
-	nextTableNumber uint64
-	pruning         pruningProgress
+	indexedProgress  []byte
+	nextTableNumber  uint64
+	pruning          pruningProgress
+	deletedRangePass *deletedRangePass
 }
 
 func openCollection(s *Store, id uint64, directory files.Directory) (c *collection, err error) {

@@ -55,11 +55,14 @@ type expiryRule struct {
 
 // SetExpiryHorizon lets later merges drop the records that are expired at horizonSeconds, except those of snapshots,
 // whose elements may be nil. The caller must not otherwise read at an earlier time afterwards, not even after a crash.
-// The horizon of a new Store is 0.
+// The horizon of a new Store is 0. The bases among snapshots also select the tombstones that scans skip; see deleted_ranges.go.
 func (s *Store) SetExpiryHorizon(collection, horizonSeconds uint64, snapshots ...*wire.Snapshot) error {
 	c, err := s.getCollection(collection)
 	if err == nil {
 		c.expiryRule.Store(&expiryRule{horizonSeconds, snapshots})
+		if c.findHeldBackExpiry(c.view.Load()) != nil {
+			s.maintenance.isDue.Store(true)
+		}
 	}
 	return err
 }

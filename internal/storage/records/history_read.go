@@ -151,6 +151,7 @@ type gapIterators struct {
 
 // mergeSources makes v iterate over sources and the installed snapshot of current.
 func (v *VersionIterator) mergeSources(current *view, sources []table.Iterator) {
+	v.view, v.indexSources = current, sources
 	if current.history.GetGap() != nil {
 		v.gap = &gapIterators{view: current}
 		v.gap.merged.Reset(current.snapshotTables)

@@ -20,6 +20,9 @@ const maxSteppedVersions = 64
 type VersionIterator struct {
 	log    logReader
 	source table.Iterator
+	// source merges indexSources, which are of view, with the installed snapshot.
+	view         *view
+	indexSources []table.Iterator
 	// gap is nil if the collection has its whole history.
 	gap *gapIterators
 	// start and end are qualified keys. An empty end means no bound.

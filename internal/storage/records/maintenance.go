@@ -101,6 +101,11 @@ func (s *Store) selectStep() func() error {
 			return step
 		}
 	}
+	for _, c := range s.listCollections() {
+		if step := c.selectDeletedRangeStep(); step != nil {
+			return step
+		}
+	}
 	return nil
 }
 

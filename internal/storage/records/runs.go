@@ -276,9 +276,14 @@ func (b *runBuilder) installRun() error {
 // publishRuns shows runs to readers, and removes the builder's memtable from their view.
 func (b *runBuilder) publishRuns(runs []*run) {
 	c := b.collection
+	deleted := c.view.Load().deletedRanges
+	if b.memtable != nil {
+		deleted = c.removeFromDeletedRanges(b.memtable)
+	}
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	v := *c.view.Load()
+	v.deletedRanges = deleted
 	v.runs, v.memtables = runs, slices.DeleteFunc(slices.Clone(v.memtables), func(m *memtable) bool { return m == b.memtable })
 	c.publishView(v)
 }
