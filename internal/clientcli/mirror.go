@@ -10,6 +10,9 @@ import (
 	"pinegate.example/cordon/internal/mirror"
 )
 
+// mirrorGCPercent bounds the heap of a mirror that is behind, which holds two large batches.
+const mirrorGCPercent = 50
+
 // RunMirror copies the records with prefix to the database at location until ctx ends. from is empty, or where a new mirror starts.
 func (q *QueryCommand) RunMirror(ctx context.Context, location, prefix, from string) error {
 	return q.options.runAcrossRenewals(ctx, q.ledger, q.reportRenewal, func(ctx context.Context, ledger *client.Client) error {
@@ -40,6 +43,7 @@ func (q *QueryCommand) runMirrorAs(ctx context.Context, ledger *client.Client, l
 		return fmt.Errorf("open the database: %w", err)
 	}
 	defer database.Close()
+	setDefaultGCPercent(mirrorGCPercent)
 	for {
 		err := database.Run(ctx, source, func(position uint64) {
 			fmt.Fprintf(q.stderr, "following %s after position %d\n", q.query.Collection, position)

@@ -23,6 +23,12 @@ const ProfileVariable = "CORDON_PROFILE"
 // commandGCPercent lets a small command finish without a garbage collection. A long one holds only a few pages.
 const commandGCPercent = 400
 
+func setDefaultGCPercent(percent int) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(percent)
+	}
+}
+
 // Options are the flags that all transaction commands share.
 type Options struct {
 	// ProfilePath, or else Company in Directory, or else ProfileVariable selects the profile.
@@ -59,9 +65,7 @@ func (o *Options) openClient() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(commandGCPercent)
-	}
+	setDefaultGCPercent(commandGCPercent)
 	o.profileInfo, _ = os.Stat(path) // Open reports the error.
 	ledger, err := client.Open(path)
 	if err != nil {

@@ -1,14 +1,13 @@
 package mirror
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"database/sql"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -51,25 +50,15 @@ func newBatch(source Source) *batch {
 	return &batch{collection: source.Query.Collection, prefix: source.Prefix, purges: map[string]uint64{}}
 }
 
-func isText(data string) bool { return utf8.ValidString(data) && !strings.Contains(data, "\x00") }
+func isText(data []byte) bool { return utf8.Valid(data) && bytes.IndexByte(data, 0) < 0 }
 
 // encodeName returns name as SQL text. No two names have the same.
 func encodeName(name string) string {
 	const binaryPrefix = `\x`
-	if isText(name) && !strings.HasPrefix(name, binaryPrefix) {
+	if isText([]byte(name)) && !strings.HasPrefix(name, binaryPrefix) {
 		return name
 	}
 	return binaryPrefix + hex.EncodeToString([]byte(name))
-}
-
-func (b *batch) appendVersion(arguments []any, key string, value client.Value) []any {
-	var text, binary any
-	if data := string(value.Data); !isText(data) {
-		binary = value.Data
-	} else if value.Exists {
-		text = data
-	}
-	return append(arguments, b.collection, key, int64(value.Position), text, binary)
 }
 
 func (b *batch) addRecord(record client.Record) {
@@ -131,8 +120,10 @@ func (d *Database) commitBatch(ctx context.Context, b *batch, previous, next pro
 		if rowCount, err := result.RowsAffected(); rowCount != 1 {
 			return errors.Join(errProgressChanged, err)
 		}
+		var arguments []any
 		for _, statement := range statements {
-			if _, err := transaction.StmtContext(ctx, statement.Stmt).ExecContext(ctx, statement.arguments...); err != nil {
+			arguments = statement.appendArguments(arguments[:0])
+			if _, err := transaction.StmtContext(ctx, statement.Stmt).ExecContext(ctx, arguments...); err != nil {
 				return err
 			}
 		}
@@ -143,35 +134,28 @@ func (d *Database) commitBatch(ctx context.Context, b *batch, previous, next pro
 	})
 }
 
-func (d *Database) prepareBatch(ctx context.Context, b *batch) (statements []boundStatement, _ error) {
-	var written, deleted, history, purged []any
+func (d *Database) prepareBatch(ctx context.Context, b *batch) ([]boundStatement, error) {
+	var deleted, purged []any
 	for key, position := range b.purges {
 		// PostgreSQL takes a parameter in VALUES for text.
 		purged = append(purged, b.collection, key, strconv.FormatUint(position, 10))
 	}
-	// Rows in the order of the indexes visit each of their pages once.
-	slices.SortFunc(b.history, func(a, b client.Record) int {
-		return cmp.Or(strings.Compare(a.Key, b.Key), cmp.Compare(a.Position, b.Position))
-	})
+	b.sortVersions()
 	for index, version := range b.history {
-		start := len(history)
-		switch history = b.appendVersion(history, version.Key, version.Value); {
-		case index+1 < len(b.history) && b.history[index+1].Key == version.Key:
-		case version.Exists:
-			written = append(written, history[start:]...)
-		default:
+		if !version.Exists && b.isLastVersion(index) {
 			deleted = append(deleted, b.collection, version.Key)
 		}
+	}
+	statements, err := d.prepareVersions(ctx, b)
+	if err != nil {
+		return nil, err
 	}
 	for _, statement := range []struct {
 		template    string
 		columnCount int
 		arguments   []any
 	}{
-		{"INSERT INTO cordon_records VALUES %s ON CONFLICT (collection, key) DO UPDATE " +
-			"SET position = excluded.position, value = excluded.value, binary_value = excluded.binary_value", 5, written},
 		{"DELETE FROM cordon_records WHERE (collection, key) IN (SELECT * FROM (VALUES %s) AS deleted)", 2, deleted},
-		{"INSERT INTO cordon_history VALUES %s", 5, history},
 		{"INSERT INTO cordon_transactions VALUES %s", 6, b.transactions},
 		{"INSERT INTO cordon_events VALUES %s", 6, b.events},
 		{"INSERT INTO cordon_event_keys VALUES %s ON CONFLICT DO NOTHING", 3, b.eventKeys},
@@ -181,7 +165,10 @@ func (d *Database) prepareBatch(ctx context.Context, b *batch) (statements []bou
 		{"DELETE FROM cordon_event_keys WHERE " + buildPurgeCondition("collection, key, position", "cordon_event_keys"), 3, purged},
 		{"UPDATE cordon_history SET value = NULL, binary_value = NULL WHERE " + buildPurgeCondition("collection, key, position", "cordon_history"), 3, purged},
 	} {
-		bound, err := d.prepareForRows(ctx, statement.template, statement.columnCount, statement.arguments)
+		columnCount := statement.columnCount
+		bound, err := d.prepareForRows(ctx, statement.template, columnCount, len(statement.arguments)/columnCount, func(arguments []any, index int) []any {
+			return append(arguments, statement.arguments[index*columnCount:][:columnCount]...)
+		})
 		if err != nil {
 			return nil, err
 		}

@@ -5,16 +5,28 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"pinegate.example/cordon/client"
+	"pinegate.example/cordon/internal/mirror/postgrestest"
 	"pinegate.example/cordon/internal/require"
 )
 
-// BenchmarkRandomInserts commits b.N changes of 10 new random keys each to SQLite, in full batches.
+// BenchmarkRandomInserts commits b.N changes of 10 new random keys each, in full batches.
 func BenchmarkRandomInserts(b *testing.B) {
+	b.Run("sqlite", func(b *testing.B) { measureRandomInserts(b, filepath.Join(b.TempDir(), "mirror.db")) })
+	b.Run("postgresql", func(b *testing.B) { measureRandomInserts(b, postgrestest.StartServer(b)) })
+}
+
+func measureRandomInserts(b *testing.B, location string) {
 	const writeCount, valueBytes = 10, 200
-	d := require.Value(OpenDatabase(b.Context(), filepath.Join(b.TempDir(), "mirror.db")))
+	d, err := OpenDatabase(b.Context(), location)
+	for deadline := time.Now().Add(time.Minute); err != nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		d, err = OpenDatabase(b.Context(), location)
+	}
+	require.NoError(b, err)
 	defer d.Close()
+	b.ResetTimer()
 	require.Value(d.connections.Exec("INSERT INTO cordon_progress VALUES ('maker', '', 0, NULL)"))
 	source, random := Source{Query: client.Query{Collection: "maker"}}, rand.NewChaCha8([32]byte{})
 	pending := newBatch(source)

@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"math/bits"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -165,10 +166,11 @@ func (d *Database) openSQLite(path string) error {
 		return fmt.Errorf("open %s: %w", file.Name(), err)
 	}
 	// A power loss can then undo the last SQL transactions, with their progress.
-	// The cache and the log each hold 256 MiB, so that a page of an index is copied to the file once for several batches.
+	// The log holds at least 256 MiB, so that a page of an index is copied to the file once for several small batches. A batch visits
+	// each page once, so a cache of 64 MiB suffices.
 	// A statement saves each page before it changes it, which takes a fifth of the time unless that journal is in memory.
 	const settings = "_pragma=busy_timeout(60000)&_pragma=journal_mode(WAL)&_pragma=synchronous(NORMAL)&_txlock=immediate" +
-		"&_pragma=cache_size(-262144)&_pragma=wal_autocheckpoint(65536)&_pragma=temp_store(MEMORY)"
+		"&_pragma=cache_size(-65536)&_pragma=wal_autocheckpoint(65536)&_pragma=temp_store(MEMORY)"
 	if d.connections, err = sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path, RawQuery: settings}).String()); err == nil {
 		d.eraser = &sqliteEraser{connections: d.connections}
 		d.eraser.checkpointer, err = sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path}).String())
@@ -209,41 +211,51 @@ func (d *Database) runTransaction(ctx context.Context, run func(*sql.Tx) error) 
 	return transaction.Commit()
 }
 
-// boundStatement is a prepared statement with its arguments.
+// boundStatement is a prepared statement with its arguments, which exist only while it runs.
 type boundStatement struct {
 	*sql.Stmt
-	arguments []any
+	appendArguments func(arguments []any) []any
 }
 
-// prepareForRows prepares template, whose %s stands for a list of rows, for arguments that have columnCount for each row.
+// prepareForRows prepares template, whose %s stands for a list of rows, for the rows of appendRow, which have columnCount arguments each.
 // It needs the connection, so no SQL transaction may be open.
-func (d *Database) prepareForRows(ctx context.Context, template string, columnCount int, arguments []any) (bound []boundStatement, _ error) {
-	// Powers of two bound the number of prepared statements.
-	for rowCount := maxStatementRows; len(arguments) > 0; {
-		if rowCount*columnCount > len(arguments) {
-			rowCount /= 2
-			continue
-		}
-		statement, err := d.prepareStatement(ctx, statementKey{template, rowCount}, columnCount)
+func (d *Database) prepareForRows(
+	ctx context.Context, template string, columnCount, rowCount int, appendRow func(arguments []any, index int) []any,
+) (bound []boundStatement, _ error) {
+	for nextIndex := 0; nextIndex < rowCount; {
+		// Powers of two bound the number of prepared statements.
+		startIndex, count := nextIndex, min(1<<(bits.Len(uint(rowCount-nextIndex))-1), maxStatementRows)
+		statement, err := d.prepareStatement(ctx, statementKey{template, count}, func() string {
+			return fmt.Sprintf(template, d.buildPlaceholders(count, columnCount))
+		})
 		if err != nil {
 			return nil, err
 		}
-		bound, arguments = append(bound, boundStatement{statement, arguments[:rowCount*columnCount]}), arguments[rowCount*columnCount:]
+		bound, nextIndex = append(bound, boundStatement{statement, func(arguments []any) []any {
+			for index := range count {
+				arguments = appendRow(arguments, startIndex+index)
+			}
+			return arguments
+		}}), nextIndex+count
 	}
 	return bound, nil
 }
 
-func (d *Database) prepareStatement(ctx context.Context, key statementKey, columnCount int) (_ *sql.Stmt, err error) {
+func (d *Database) prepareStatement(ctx context.Context, key statementKey, buildText func() string) (_ *sql.Stmt, err error) {
 	if d.statements[key] == nil {
-		var rows []string
-		placeholders := slices.Repeat([]string{"?"}, key.rowCount*columnCount)
-		for index := 0; d.eraser == nil && index < len(placeholders); index++ {
-			placeholders[index] = fmt.Sprint("$", index+1)
-		}
-		for row := range slices.Chunk(placeholders, columnCount) {
-			rows = append(rows, "("+strings.Join(row, ",")+")")
-		}
-		d.statements[key], err = d.connections.PrepareContext(ctx, fmt.Sprintf(key.template, strings.Join(rows, ",")))
+		d.statements[key], err = d.connections.PrepareContext(ctx, buildText())
 	}
 	return d.statements[key], err
+}
+
+func (d *Database) buildPlaceholders(rowCount, columnCount int) string {
+	var rows []string
+	placeholders := slices.Repeat([]string{"?"}, rowCount*columnCount)
+	for index := 0; d.eraser == nil && index < len(placeholders); index++ {
+		placeholders[index] = fmt.Sprint("$", index+1)
+	}
+	for row := range slices.Chunk(placeholders, columnCount) {
+		rows = append(rows, "("+strings.Join(row, ",")+")")
+	}
+	return strings.Join(rows, ",")
 }

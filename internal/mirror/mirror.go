@@ -18,8 +18,8 @@ import (
 
 const (
 	// A batch ends at one of these sizes, counting rowChargeBytes for each record and event. The keys of a feed are in no order, so a
-	// large batch rewrites fewer pages of the indexes for each of them.
-	maxSnapshotBatchBytes, maxFeedBatchBytes = 4 << 20, 16 << 20
+	// large batch rewrites fewer pages of the indexes for each of them. A feed's batch grows only while the database is behind.
+	maxSnapshotBatchBytes, maxFeedBatchBytes = 4 << 20, 128 << 20
 	rowChargeBytes                           = 128
 	// A snapshot's cursor is lastKeyPrefix and its last stored key in hexadecimal. Any other is that of a client.Page, which v0.4.0 stores.
 	lastKeyPrefix = "after "
