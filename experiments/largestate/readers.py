@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
-"""Measures a feed, an export and a mirror behind a round trip, beside inserts on one shard, and the writers' latency.
+"""Measures a feed, an export and a mirror behind a round trip, beside inserts on one shard, and the writers' latency."""
+import argparse, glob, json, os, queue, shutil, signal, socket, sqlite3, subprocess, sys, threading, time, urllib.request
 
-usage: readers.py CORDON DIRECTORY [ROUND_TRIP_MS [WRITES_PER_SECOND [READER...]]]
-"""
-import json, os, queue, shutil, socket, sqlite3, subprocess, sys, threading, time, urllib.request
-
-DURATION_S, KEY_COUNT, PRELOADED_COUNT = 20, 10, 2_000_000
-EXPORTED_LINE_BYTES = 330
-READERS = ("mirror", "watch", "gateway", "scan", "export", "mirror-snapshot")
+KEY_COUNT, WARMUP_S = 10, 4
+# The preloaded records suffice for a scan of this many a second.
+MAX_SCAN_RATE = 70_000
+# A phase without a reader lasts ALONE_S. Each measured phase follows GAP_S in which its reader starts, or the previous one's requests drain.
+ALONE_S, GAP_S = 35, 4
+READERS = ("mirror", "mirror-postgresql", "watch", "gateway", "scan", "export", "mirror-snapshot")
+POSTGRESQL_URL = "postgres://mirror@127.0.0.1:5499/postgres"
 
 
 def start_thread(function, *arguments):
@@ -26,7 +27,7 @@ def forward_with_delay(source, destination):
     destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     start_thread(send_chunks)
     while data := source.recv(1 << 20):
-        chunks.put((time.monotonic() + round_trip_ms / 2000, data))
+        chunks.put((time.monotonic() + options.round_trip_ms / 2000, data))
 
 
 def start_proxy(address):
@@ -43,7 +44,7 @@ def start_proxy(address):
 
 
 def run_command(*arguments):
-    return subprocess.run([cordon, *arguments], check=True, capture_output=True, text=True).stdout
+    return subprocess.run([*node_command, *arguments], check=True, capture_output=True, text=True).stdout
 
 
 def count_markers(stream, marker, counts):
@@ -51,19 +52,63 @@ def count_markers(stream, marker, counts):
         counts[0] += data.count(marker)
 
 
+def start_postgresql(directory):
+    """Starts a server with the default settings as the user nobody, since PostgreSQL refuses root."""
+    binary_directory, path = os.path.dirname(os.path.realpath(shutil.which("postgres"))), f"{directory}/postgresql"
+    identity = {"user": "nobody", "cwd": "/"} if os.geteuid() == 0 else {}
+    os.mkdir(path)
+    if identity:
+        shutil.chown(path, "nobody")
+    subprocess.run([f"{binary_directory}/initdb", "-D", path, "--no-sync", "--no-locale", "--encoding=UTF8", "--auth=trust", "--username=mirror"], check=True, capture_output=True, **identity)
+    server = subprocess.Popen([f"{binary_directory}/postgres", "-D", path, "-h", "127.0.0.1", "-p", "5499", "-k", ""], stderr=subprocess.DEVNULL, **identity)
+    time.sleep(1)
+    query = lambda text: subprocess.run([f"{binary_directory}/psql", "-Atc", text, POSTGRESQL_URL], capture_output=True, text=True).stdout
+    return server, query
+
+
+def follow_export(process, directory, counts):
+    """Counts the lines of the output file, which has no name until it is complete."""
+    while not (paths := [path for path in glob.glob(f"/proc/{process.pid}/fd/*") if os.path.realpath(path).startswith(f"{directory}/#")]):
+        time.sleep(0.1)
+    with open(paths[0], "rb") as output:
+        while process.poll() is None:
+            count_markers(output, b"document/{", counts)
+            time.sleep(0.1)
+
+
+def build_phase(name, duration_s, write_rate):
+    mix = {"weight": 1, "operation": "insert", "collections": ["maker"], "keys": KEY_COUNT, "shard_span": 1, "value_bytes": 200, "distribution": {"kind": "uniform"}}
+    return {"name": name, "duration_s": duration_s, "rate": write_rate / KEY_COUNT, "mix": [mix]}
+
+
+def build_workload(phases, record_count):
+    collection = {"name": "maker", "members": ["maker"], "records": record_count, "document_bytes": 200}
+    return {"name": "readers", "seed": 1, "shards": 1, "initial_balance": 1, "clients": 64, "companies": ["maker"], "collections": [collection], "phases": phases}
+
+
+def build_alternating_workload(readers):
+    durations = {"warmup": 10, "alone.0": ALONE_S}
+    for index, (name, duration_s) in enumerate((reader.split(":") for reader in readers), 1):
+        durations |= {f"start.{index}": GAP_S, f"{name}.{index}": int(duration_s), f"drain.{index}": GAP_S, f"alone.{index}": ALONE_S}
+    return build_workload([build_phase(name, duration_s, 30000) for name, duration_s in durations.items()], 1)
+
+
 def start_reader(cordon, directory, reader, profile_path):
-    """Returns the reader's process or None, and a function that returns the number of records that it has read."""
+    """Returns the reader's processes, and a function that returns the number of records that it has read."""
     counts, database_path = [0], f"{directory}/{reader}.db"
     start = lambda *arguments: subprocess.Popen([cordon, *arguments, "--profile", profile_path], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
     if reader == "none":
-        return None, lambda: 0
+        return [], lambda: 0
+    if reader == "mirror-postgresql":
+        server, query = start_postgresql(directory)
+        return [start("mirror", "maker", POSTGRESQL_URL, "--from", "0"), server], lambda: KEY_COUNT * int(query("SELECT count(*) FROM cordon_transactions") or 0)
     if reader.startswith("mirror"):
         count_rows = lambda: sqlite3.connect(database_path).execute("SELECT max(rowid) FROM cordon_history").fetchone()[0] or 0
-        return start("mirror", "maker", database_path, *(["--prefix", "document/"] if reader == "mirror-snapshot" else [])), count_rows
+        return [start("mirror", "maker", database_path, *(["--prefix", "document/"] if reader == "mirror-snapshot" else ["--from", "0"]))], count_rows
     if reader == "export":
         process = start("export", "maker", f"{directory}/export.jsonl")
-        # The file has no name until it is complete.
-        return process, lambda: int(open(f"/proc/{process.pid}/io").read().split()[3]) / EXPORTED_LINE_BYTES
+        start_thread(follow_export, process, directory, counts)
+        return [process], lambda: counts[0]
     if reader == "gateway":
         process = start("gateway", "--listen", "127.0.0.1:8099", "--token-file", f"{directory}/token")
         time.sleep(1)
@@ -72,43 +117,63 @@ def start_reader(cordon, directory, reader, profile_path):
         process = start(*{"watch": ["watch", "maker"], "scan": ["scan", "maker", "document/"]}[reader])
         stream = process.stdout
     start_thread(count_markers, stream, b"document/{", counts)
-    return process, lambda: counts[0]
+    return [process], lambda: counts[0]
+
+
+def stop_processes(processes):
+    for process in processes:
+        process.send_signal(signal.SIGQUIT)
+        process.wait()
 
 
 def measure_reader(reader):
-    shutil.rmtree(directory, ignore_errors=True)
     os.makedirs(directory)
-    mix = {"weight": 1, "operation": "insert", "collections": ["maker"], "keys": KEY_COUNT, "shard_span": 1, "value_bytes": 200, "distribution": {"kind": "uniform"}}
-    workload = {
-        "shards": 1, "f": 0, "g": 0, "h": 0, "initial_balance": 1, "clients": 64, "companies": ["maker"],
-        "collections": [{"name": "maker", "members": ["maker"], "records": PRELOADED_COUNT if reader in ("scan", "export", "mirror-snapshot") else 1, "document_bytes": 200}],
-        "phases": [{"name": "inserts", "duration_s": DURATION_S, "rate": write_rate / KEY_COUNT, "mix": [mix]}],
-    }
+    record_count = MAX_SCAN_RATE * options.duration_s if reader in ("scan", "export", "mirror-snapshot") else 1
+    workload = build_workload([build_phase("warmup", WARMUP_S, options.write_rate), build_phase("inserts", options.duration_s, options.write_rate)], record_count)
+    workload |= dict.fromkeys("fgh", options.faults)
     json.dump(workload, open(f"{directory}/workload.json", "w"))
-    flags = ["--workload", f"{directory}/workload.json", "--dir", f"{directory}/nodes"]
+    flags = ["--workload", f"{directory}/workload.json", "--dir", node_directory]
     run_command("bench", "prepare", *flags)
     run_command("dev", "up", *flags[2:])
-    profile = json.load(open(f"{directory}/nodes/clients/maker/0.json"))
-    for orderer in profile["orderers"] if round_trip_ms > 0 else []:
+    profile = json.load(open(f"{node_directory}/clients/maker/0.json"))
+    for orderer in profile["orderers"] if options.round_trip_ms > 0 else []:
         orderer["address"] = start_proxy(orderer["address"])
     json.dump(profile, open(os.open(f"{directory}/distant.json", os.O_CREAT | os.O_WRONLY, 0o600), "w"))
-    process, count_records = start_reader(cordon, directory, reader, f"{directory}/distant.json")
-    writer = subprocess.Popen([cordon, "bench", "run", *flags, "--history", f"{directory}/history.zst"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
-    time.sleep(DURATION_S / 4)
+    processes, count_records = start_reader(cordon, directory, reader, f"{directory}/distant.json")
+    while reader == "export" and count_records() == 0:
+        time.sleep(0.1)  # The balances precede the documents.
+    writer = subprocess.Popen([*node_command, "bench", "run", *flags, "--history", f"{node_directory}/history.zst"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
+    time.sleep(WARMUP_S + 1)
     first_count = count_records()
-    time.sleep(DURATION_S / 2)
-    rate = (count_records() - first_count) / (DURATION_S / 2)
-    latencies = next(line for line in writer.communicate()[0].splitlines() if "local latency" in line).split()
-    if process:
-        process.kill()
+    time.sleep(options.duration_s - 1)
+    rate = (count_records() - first_count) / (options.duration_s - 1)
+    latencies = [line for line in writer.communicate()[0].splitlines() if "local latency" in line][1].split()
+    stop_processes(processes)
     run_command("dev", "down", *flags[2:])
+    shutil.rmtree(node_directory)
     shutil.rmtree(directory)
     print(f"{reader}: {rate:.0f} records/s; writers' p50 {latencies[3]} ms, p99 {latencies[4]} ms", flush=True)
 
 
 threading.excepthook = lambda _: None  # A proxy's connections end with their reader.
 if __name__ == "__main__":
-    cordon, directory = sys.argv[1], sys.argv[2]
-    round_trip_ms, write_rate = (int(value) for value in (sys.argv[3:5] + ["100", "30000"][len(sys.argv[3:5]):]))
-    for name in sys.argv[5:] or ["none", *READERS]:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("readers", nargs="*", default=["none", *READERS])
+    parser.add_argument("--cordon", default="cordon", help="the program to measure")
+    parser.add_argument("--directory", default="readers-trial", help="a new directory for the reader's files")
+    parser.add_argument("--node-directory", help="a new directory for the nodes, if they should use another disk")
+    parser.add_argument("--node-cpus", help="the processors of the nodes and the writers, as for taskset")
+    parser.add_argument("--round-trip-ms", type=int, default=100)
+    parser.add_argument("--write-rate", type=int, default=30000)
+    parser.add_argument("--duration-s", type=int, default=45)
+    parser.add_argument("--faults", type=int, default=1, help="f, g and h")
+    parser.add_argument("--print-workload", action="store_true", help="print a workload for trial.py, in which each READER:SECONDS alternates with none")
+    options = parser.parse_args()
+    if options.print_workload:
+        print(json.dumps(build_alternating_workload(options.readers)))
+        sys.exit()
+    cordon, directory = options.cordon, os.path.abspath(options.directory)
+    node_directory = options.node_directory or f"{directory}/nodes"
+    node_command = [*(["taskset", "-c", options.node_cpus] if options.node_cpus else []), cordon]
+    for name in options.readers:
         measure_reader(name)

@@ -3,7 +3,7 @@
 
 A node's machine preloads and starts its node, and prints its use of resources once a second. With --empty-at, the first
 executor loses its data directory during the load. The first generator offers the load, and then reports and checks it.
-The last machine runs a reader of readers.py in each phase that has its name, as in readers.json.
+The last machine runs a reader of readers.py in each phase that has its name, as in the output of its --print-workload.
 """
 import argparse
 import json
@@ -14,7 +14,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from readers import READERS, start_reader
+from readers import READERS, start_reader, stop_processes
 
 # A reader starts this long before its phase.
 READER_LEAD_S = 3
@@ -95,6 +95,8 @@ def run_node() -> None:
     time.sleep(arguments.drain_s)
     process.kill()
     held_memory.close()
+    # A node of the next run would accept the checkpoints of one that has yet to stop.
+    time.sleep(5)
 
 
 def run_generator() -> None:
@@ -111,19 +113,21 @@ def run_generator() -> None:
 
 
 def run_readers() -> None:
-    shutil.rmtree(arguments.state_directory, ignore_errors=True)
-    arguments.state_directory.mkdir(parents=True)
     end_time = arguments.start_at
     for phase in json.loads(arguments.workload.read_text())["phases"]:
-        start_time, end_time = end_time, end_time + phase["duration_s"]
-        if phase["name"] in READERS:
+        start_time, end_time, reader = end_time, end_time + phase["duration_s"], phase["name"].split(".")[0]
+        if reader in READERS:
+            shutil.rmtree(arguments.state_directory, ignore_errors=True)
+            arguments.state_directory.mkdir(parents=True)
             time.sleep(max(start_time - READER_LEAD_S - time.time(), 0))
-            process, count_records = start_reader(cordon, arguments.state_directory, phase["name"], deployment / "clients/maker/0.json")
-            time.sleep(max(start_time - time.time(), 0))
-            first_count = count_records()
-            time.sleep(max(end_time - time.time(), 0))
-            print(f"{phase['name']}: {(count_records() - first_count) / phase['duration_s']:.0f} records/s", flush=True)
-            process.kill()
+            processes, count_records = start_reader(cordon, arguments.state_directory, reader, deployment / "clients/maker/0.json")
+            counts = []
+            for sample_time in [*range(start_time, end_time, 10), end_time]:
+                time.sleep(max(sample_time - time.time(), 0))
+                counts.append(count_records())
+            peak_memory = next((line.split()[1] for line in open(f"/proc/{processes[0].pid}/status") if line.startswith("VmHWM")), "unknown")
+            print(f"{phase['name']} from {start_time - arguments.start_at} s: {(counts[-1] - counts[0]) / phase['duration_s']:.0f} records/s, {peak_memory} kB; counts {counts}", flush=True)
+            stop_processes(processes)
 
 
 if node:
