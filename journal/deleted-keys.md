@@ -26,6 +26,20 @@ A page must be equal on an executor that has installed the base and on one that 
 
 The sample is seeded with a later block's log time, so a client cannot pick keys that avoid it. The bound needs the previous base to be installed.
 
+## A base that is held back
+
+A dependent can hold back the installation for any number of moves. A scan for one record then took 10,004 iterator moves after 5,000 deletes, and 100,004 after 50,000. It now takes under 300 with either.
+
+| Option | Verdict |
+|---|---|
+| Thin the sample only after the installation | The executors of a cluster install at different times, and no log records that |
+| Let the base's builder list the omitted ranges | They hold only through the base's position. One run of the index mixes that with the later writes |
+| Remember the ranges that a scan has passed | The first scan still waits |
+| **Find the ranges in the background, and split them at each flush** (chosen) | It changes no result and no format, and costs a pass over the index for each base once two are outstanding |
+
+The ranges are not stored: with 650 million tombstones, each flush would write about 13 MB of them. After a restart, scans are therefore slow until the first pass has ended.
+`TestPagesDoNotDependOnDeletedRanges` failed with each of five planted faults: no split of the ranges or of an unfinished pass, no stop at a memtable's key in either direction, and ranges for an earlier expiry.
+
 ## Traps
 
 - The index is rewritten one run at a time after an installation. A put whose tombstone was already gone came back to life. Reads now ignore every indexed user version that the base replaces.

@@ -85,6 +85,16 @@ one included. The load was 5,000 transactions a second for 130 s, each with 10 i
 | v0.4.0 | 50.7 s | 19% | | 20.4 GB, 2.3 GB |
 | External sort and pacing | 0.15 s | None | 202 ms | 5.2 GB, 4.1 GB |
 
+### A restart before the checkpoint
+
+The pace first ended at the certifying checkpoint. A restart one block before it lost the current window, and that block waited for all of it: 4 GiB in `TestWaitAfterRestartDoesNotGrowWithSnapshotCost`.
+
+| Option | Verdict |
+|---|---|
+| A named temporary file that survives a restart | Erasure, backups and repairs would have to know a second copy of the values |
+| Windows that shrink toward the checkpoint | Each window reads the whole log |
+| **End the pace after two thirds of the log** (chosen) | A block of cost c waits for at most 3c instead of 2c, after the worst restart for 9c, and after a second one for 27c, whatever the snapshot's size |
+
 ### Ten times the records
 
 One executor, whose files left the page cache once a second, took 80,000 inserts of 64 bytes a second on the same four cores. The largest snapshot that completed had 1.1 GB.

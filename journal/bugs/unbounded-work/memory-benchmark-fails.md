@@ -72,7 +72,7 @@ Every other figure passed. The profiles show two causes in an orderer, and both 
 2. Compactions. Headers, attestations and digests are versions of one key each. Pebble puts all but the newest version in value blocks, and
    buffers those until their table is complete. Without a fault, the largest sampled buffer was 3 MiB in the first two minutes and 12 MiB
    in the last, and the resident peak rose in every minute. By the code, the tables' target size of 16 MiB ends that growth, and an idle
-   machine has it too. `TestKnownBugCompactionBufferGrowsWithLogHeight` shows it, by the size of one table's value blocks.
+   machine has it too. This is [fixed](../../orderer-disk.md#value-blocks), by the second of the rejected fixes below.
 
 **Rejected fixes.** Each of these ends the failure of its test. Neither was run in the benchmark.
 
@@ -81,7 +81,7 @@ Every other figure passed. The profiles show two causes in an orderer, and both 
 - Pebble's experimental `DisableValueSeparationBySuffix`. It changes the layout of every new table, and its effects on reads and on the
   repair of damage were not measured.
 
-**Open.** Both causes remain. The executors were not profiled then: with killed nodes, their resident floor rose from 168 to 179 MiB and their heap
+**Open.** The first cause remains. The executors were not profiled then: with killed nodes, their resident floor rose from 168 to 179 MiB and their heap
 floor from 75.5 to 77.2. Without a fault, that resident floor varied between 150 and 179 MiB after the first minute. The benchmark had not run
 on an idle machine, which it requires, when this was written. Its case with killed nodes [has since passed on one](../../release-runs.md#memory-on-an-idle-machine).
 
