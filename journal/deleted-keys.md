@@ -37,7 +37,7 @@ A dependent can hold back the installation for any number of moves. A scan for o
 | Remember the ranges that a scan has passed | The first scan still waits |
 | **Find the ranges in the background, and split them at each flush** (chosen) | It changes no result and no format, and costs a pass over the index for each base once two are outstanding |
 
-The ranges are not stored: with 650 million tombstones, each flush would write about 13 MB of them. After a restart, scans are therefore slow until the first pass has ended.
+The ranges are not stored: with 650 million tombstones, each flush would write an estimated 13 MB of them. After a restart, scans are therefore slow until the first pass has ended.
 `TestPagesDoNotDependOnDeletedRanges` failed with each of five planted faults: no split of the ranges or of an unfinished pass, no stop at a memtable's key in either direction, and ranges for an earlier expiry.
 
 ## Traps

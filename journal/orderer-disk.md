@@ -42,6 +42,22 @@ Real processes confirm it: three companies with f=1, g=h=0 and six collections s
 
 That is 0.55 times after five minutes. At that point the database had 58 MB, so its first level had not yet reached the size at which the earlier setting was worst.
 
+## Value blocks
+
+Pebble moves a key's older versions to separate blocks, which it buffers until their table is complete. Headers are versions of one key, so that buffer grew with the log, to 16 MiB.
+The tables now have no such blocks. The keys are then spread over more blocks, which miss the cache. In `BenchmarkOrdererCompactions` on a busy machine, twice each, a random header took 48 and 49 µs before,
+82 and 95 after, 71 and 82 with blocks of 4 KiB instead of 32, and **67 and 76 with 8 KiB** (chosen). The writes did not change.
+
+## Stored bytes
+
+| Transaction | Keys and values | Orderer | Executor |
+|---|---|---|---|
+| A transfer, at 1,000 tx/s with f=0 | About 40 | 590 | 277 |
+| Two puts of 100 bytes, the same | 230 | 790 | 451 |
+| Ten inserts of 200 bytes, at 5,000 tx/s with f=1 | 2,300 | 3,139 | 3,340 to 3,420 |
+
+The manual's formulas had been up to 30% too low for transactions with many writes.
+
 ## Not built
 
 | Option | Why not |

@@ -43,7 +43,7 @@ Those had a p99 of 56 to 119 ms, since the filters' delay follows the latest sta
 | Feed, spread ranges of a third of the size | It kept up in two of three phases | 2.43, 1.13, 0.72 |
 | The gateway's feed | 28,000, and with the spread it kept up twice | 1.42; with the spread 0.92 and 0.84 |
 | Scan | 37,300 | 1.09 |
-| Export | 26,600, estimated from its bytes | 1.14 |
+| Export | Unknown. Its 8.8 MB/s were small balances, which we took for 26,600 documents | 1.14 |
 | The mirror's snapshot | 41,400 | 1.07 |
 | The SQLite mirror, following | 24,200, 23,700 and 21,300 | 1.08, 0.73, 1.18 |
 
@@ -63,6 +63,42 @@ Each random key changes a page of two indexes, which SQLite writes to its log an
 
 `INSERT OR FAIL` avoids that journal and gave 57,800, but would also override the conflict clauses in users' triggers.
 With every change, a mirror on the busy machine kept up with 30,000 inserts a second for 30 s with its file in memory, and took 23,400 on the shared disk, whose syncs it awaited. That build did not run on separate machines.
+
+### Larger batches, and PostgreSQL
+
+The runs above ended at 800,000 records. The rate falls as the indexes grow, since a batch then changes more of their pages. These are single runs of `BenchmarkRandomInserts` on four cores and the disk of a machine with a load of 25 to 100.
+PostgreSQL 15 had its default settings.
+
+| Records/s in each million | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| SQLite, batches of 16 MiB | 57,000 | 39,000 | 23,000 | | | | | |
+| **SQLite, up to 128 MiB** (chosen) | 135,000 | 69,000 | 55,000 | 48,000 | 62,000 | 30,000 | 21,000 | 15,000 |
+| PostgreSQL, 16 MiB in statements of 256 rows | 34,000 | 31,000 | 28,000 | | | | | |
+| **PostgreSQL, up to 128 MiB in arrays** (chosen) | 90,000 | 54,000 | 46,000 | 41,000 | 63,000 | 40,000 | 33,000 | 31,000 |
+
+The size of the batches and the form of the statements were not varied separately. Before, PostgreSQL's backend was idle for about 40% of the time, while the driver encoded parameters. The arguments of a statement now exist only while it runs,
+and SQLite's cache has 64 MiB, so the benchmark's peak of 490 MB is no higher than that of the earlier mirror. SQLite's ninth and tenth million took 28,000 and 8,000 a second, the last under a profiler and a load of 100.
+
+**The limit is the B-tree.** Once the indexes have many more pages than a batch has rows, each record reads two pages and writes them twice: 480 MB/s at 30,000 records a second. The run of 10 million wrote 4.4 kB for each of its first 8 million.
+
+| Option | Why not |
+|---|---|
+| Order the history's index by position | It halves the random writes, but a purge and a query for a key's versions would read the whole table |
+| Batches of 256 MiB | They double the size that keeps up, and the memory of a mirror that is behind |
+| Pages of 16 KiB | Fewer system calls for a small database, and four times the bytes for a large one |
+
+## Alternating runs on a quiet machine
+
+`readers.py` ran three clusters with f=g=h=1 on a 32-core AMD EPYC virtual machine, with their files in memory. Each had seven cores for its nodes and writers, of which it used 4.8 without a reader, and three for the reader.
+Runs of 42 s without and with a reader alternated.
+
+| Reader | Records/s | Writers' p99 without, ms | With |
+|---|---|---|---|
+| Feed | 29,900 to 30,000 | 215, 45, 39 | 98, 68, 73 |
+| SQLite mirror | 28,700 to 29,200 | 101, 38, 38 | 102, 75, 79 |
+| Scan | 39,900 to 46,500 | 149, 42, 41 | 119, 85, 88 |
+
+A mirror's count lacks its uncommitted batch. The first pair had a busy host. **The other two miss the aim, with ratios of 1.5 to 2.2.** The median rose as much as the p99, from 32 to between 56 and 69 ms.
 
 ## Wrong guesses
 

@@ -62,7 +62,7 @@ func LogOptions() Options {
 	return Options{
 		CacheBytes:     8 << 20,
 		MemTableBytes:  8 << 20,
-		blockBytes:     32 << 10,
+		blockBytes:     8 << 10,
 		blobValueBytes: 512,
 		// A flush has about 1 MB that stays, and extends several ranges of keys for each collection. Larger tables, or a larger
 		// first level, would be rewritten for each few such flushes. See journal/orderer-disk.md.
