@@ -10,12 +10,12 @@
 //
 // A block passes through this package's files in this order:
 //
-//	inbox.go          buffers deliveries; the first valid copy of a height wins
-//	preparation.go    passes them to package prepare, with the keys of keys.go and sessions.go
-//	pipeline.go       runs the blocks in order, and waits for dependencies and for the exchange
-//	execution.go      runs a block's two sections
-//	storage_queue.go  signs, sends and then stores executed blocks, while later ones execute
-//	record.go         writes a block's versions and its record
+//	inbox.go            buffers deliveries; the first valid copy of a height wins
+//	preparation.go      passes them to package prepare, with the keys of keys.go and sessions.go
+//	execution_queue.go  runs the blocks in order, and waits for dependencies and for the exchange
+//	execution.go        runs a block's two sections
+//	storage_queue.go    signs, sends and then stores executed blocks, while later ones execute
+//	record.go           writes a block's versions and its record
 //
 // block_copier.go replaces the execution of blocks that the peers have long finished.
 // transfer.go connects package statesync, which copies state from peers and decides when a

@@ -53,6 +53,20 @@ type parentState struct {
 	applied *apply.State
 }
 
+// addBlock returns the state after run, which has executed on s.
+func (s parentState) addBlock(run *blockRun) parentState {
+	if s.executedPoint = run.getExecutedPoint(); run.stored != nil {
+		s.stored = *run.stored
+	} else {
+		s.unstored = append(slices.Clip(s.unstored), run.Run)
+	}
+	return s
+}
+
+func (r *blockRun) getExecutedPoint() executedPoint {
+	return executedPoint{getLogPoint(r.Block.Header), r.sequence}
+}
+
 // runShardSection executes the shard section of b. It completes a block that needs no exchange.
 func (w *worker) runShardSection(env node.Env, b *plan.Block, parent parentState) (*blockRun, error) {
 	node.ChargeCPU(env, time.Duration(len(b.Local.Transactions)+len(b.Cross.Transactions))*transactionCPUTime)

@@ -104,7 +104,7 @@ func (p *pipeline) startPlanning(header *ledger.Header, prepared *prepare.Block)
 		}
 		p.inbox.finishPreparation(header.Height, b)
 		if run != nil && failedRevision == 0 {
-			p.finishStep(run)
+			p.finishRuns(run)
 		} else {
 			p.inbox.finishStage(header.Height, node.StagePreparation)
 			p.advance()

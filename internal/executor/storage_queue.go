@@ -15,6 +15,9 @@ import (
 // minEarlySeals is the number of replies from which sealing them during the exchange saves more time than its job costs.
 const minEarlySeals = 48
 
+// maxQueuedWrites bounds the writes of the blocks that a job stores after its first.
+const maxQueuedWrites = 2048
+
 // queueState is what the event loop knows about a blockRun.
 type queueState struct {
 	// hasJob is true while a job seals, signs or stores the block.
@@ -44,58 +47,76 @@ func (p *pipeline) startEarlySealing(run *blockRun) {
 	})
 }
 
-// queueExecutedBlock takes a block from the job that completed it.
-func (p *pipeline) queueExecutedBlock(run *blockRun, arrivalTime time.Time) {
-	run.queued.arrivalTime, run.queued.stageStart = arrivalTime, p.env.Now()
-	p.unstored = append(p.unstored, run)
-	p.collectResults(run)
-}
-
-// advanceUnstoredBlocks starts the jobs that sign blocks, in any order, and the one that stores the first.
+// advanceUnstoredBlocks starts the jobs that sign blocks, in any order, and the one that stores the first ones.
 func (p *pipeline) advanceUnstoredBlocks() {
 	for index, run := range p.unstored {
 		switch {
 		case run.queued.hasJob, p.transfers.AwaitRevisionAfter(run.queued.failedRevision):
 		case !run.queued.isSigned && (index == 0 || !run.readsEarlierBlocks):
-			p.startQueueJob(run, node.StageSigning, run.signBundle)
+			p.startQueueJob([]*blockRun{run}, node.StageSigning, run.signBundle)
 		case index == 0:
-			p.startStorage(run)
+			p.startStorage()
 		}
 	}
 }
 
-// startStorage stores the first unstored block, which is signed.
-func (p *pipeline) startStorage(run *blockRun) {
-	parent := p.progress
-	p.startQueueJob(run, node.StageStorage, func() error { return run.storeBlock(parent) })
-}
-
-func (p *pipeline) startQueueJob(run *blockRun, stage node.Stage, work func() error) {
-	run.queued.hasJob = true
-	p.runRepeatableJob(work, func(failedRevision uint64) {
-		run.queued.failedRevision = failedRevision
-		now := p.env.Now()
-		node.RecordBlockStage(p.env, stage, p.worker.collection.ID, run.Block.Header.Height, now.Sub(run.queued.stageStart))
-		run.queued.hasJob, run.queued.stageStart = false, now
-		p.collectResults(run)
+// startStorage stores the first unstored block, which is signed, and the small signed ones behind it.
+func (p *pipeline) startStorage() {
+	// A checkpoint has its own job, since it may wait for a snapshot, and always waits for a sync.
+	isCheckpoint := func(run *blockRun) bool { return p.worker.directory.IsCheckpoint(run.Block.Header) }
+	parent, runs, writeCount := p.progress, []*blockRun{p.unstored[0]}, 0
+	for _, run := range p.unstored[1:] {
+		if writeCount += run.CountWrites(); !run.queued.isSigned || writeCount > maxQueuedWrites || isCheckpoint(run) || isCheckpoint(runs[0]) {
+			break
+		}
+		runs = append(runs, run)
+	}
+	p.startQueueJob(runs, node.StageStorage, func() error {
+		for _, run := range runs {
+			if err := run.storeBlock(parent); err != nil {
+				return err
+			}
+			parent = *run.stored
+		}
+		return nil
 	})
 }
 
-// collectResults publishes what the last job has signed and stored of an executed block.
-func (p *pipeline) collectResults(run *blockRun) {
-	if run.isSigned && !run.queued.isSigned && len(run.Answers) > 0 {
-		p.env.RecordLatency(node.StageExecutorTotal, p.env.Now().Sub(run.queued.arrivalTime))
+func (p *pipeline) startQueueJob(runs []*blockRun, stage node.Stage, work func() error) {
+	for _, run := range runs {
+		run.queued.hasJob = true
 	}
-	run.queued.isSigned, run.queued.unsentShares = run.isSigned, append(run.queued.unsentShares, run.newShares...)
-	run.newShares = nil
+	p.runRepeatableJob(work, func(failedRevision uint64) {
+		now := p.env.Now()
+		for _, run := range runs {
+			node.RecordBlockStage(p.env, stage, p.worker.collection.ID, run.Block.Header.Height, now.Sub(run.queued.stageStart))
+			run.queued.hasJob, run.queued.stageStart, run.queued.failedRevision = false, now, failedRevision
+		}
+		p.collectResults(runs...)
+	})
+}
+
+// collectResults publishes what the last job has signed and stored of consecutive executed blocks.
+func (p *pipeline) collectResults(runs ...*blockRun) {
+	var lastStored *blockRun
+	storedCount := 0
+	for _, run := range runs {
+		if run.isSigned && !run.queued.isSigned && len(run.Answers) > 0 {
+			p.env.RecordLatency(node.StageExecutorTotal, p.env.Now().Sub(run.queued.arrivalTime))
+		}
+		run.queued.isSigned, run.queued.unsentShares = run.isSigned, append(run.queued.unsentShares, run.newShares...)
+		if run.newShares = nil; run.stored != nil {
+			lastStored, storedCount = run, storedCount+1
+		}
+	}
 	p.sendShares()
-	if run.stored == nil {
+	if lastStored == nil {
 		p.advance()
 		return
 	}
-	p.unstored = slices.Delete(p.unstored, 0, 1)
-	p.outbox.SetLastStored(run.sequence)
-	p.publishProgress(*run.stored)
+	p.unstored = slices.Delete(p.unstored, 0, storedCount)
+	p.outbox.SetLastStored(lastStored.sequence)
+	p.publishProgress(*lastStored.stored)
 }
 
 // sendShares sends the signed releases up to the first one that is missing.

@@ -118,10 +118,9 @@ func (e *Exchange) findSibling(id ledger.NodeID) *sibling {
 	return &e.siblings[cluster.Shard][id.Index()]
 }
 
-// StartRound pushes outgoing, which is indexed by shard, for a block whose shard section is executed.
+// PushValues sends outgoing, which is indexed by shard, for a block whose shard section is executed.
 // Unless isAwaited, the values wait briefly for other messages.
-func (e *Exchange) StartRound(b *plan.Block, outgoing [][]byte, isAwaited bool) {
-	e.round = b
+func (e *Exchange) PushValues(b *plan.Block, outgoing [][]byte, isAwaited bool) {
 	for shard, executors := range e.executors {
 		if b.Targets.HasShard(shard) {
 			values := &wire.SliceValues{Height: b.Header.Height, Values: outgoing[shard], Replanned: b.Cross.IsReplanned}
@@ -136,7 +135,11 @@ func (e *Exchange) StartRound(b *plan.Block, outgoing [][]byte, isAwaited bool) 
 			}
 		}
 	}
-	if b.Sources != 0 {
+}
+
+// StartRound waits for the values of the next block, whose own values are pushed.
+func (e *Exchange) StartRound(b *plan.Block) {
+	if e.round = b; b.Sources != 0 {
 		e.RequestOverdueValues(b)
 		e.backoff.Reset()
 		e.timer.Reset(e.backoff.GetNextDelay())
@@ -218,12 +221,16 @@ func (e *Exchange) FindMissingShards() (missing plan.ShardSet) {
 	return missing
 }
 
-// CollectValues returns the agreed values of the current round by shard. No shard may be missing.
-func (e *Exchange) CollectValues() [][]byte {
+// FindValues returns the agreed values for b by shard, or nil if those of a source are missing.
+func (e *Exchange) FindValues(b *plan.Block) [][]byte {
 	incoming := make([][]byte, len(e.siblings))
 	for shard := range incoming {
-		if e.round.Sources.HasShard(shard) {
-			incoming[shard], _ = e.findAgreedValues(e.round, shard)
+		if !b.Sources.HasShard(shard) {
+			continue
+		}
+		var found bool
+		if incoming[shard], found = e.findAgreedValues(b, shard); !found {
+			return nil
 		}
 	}
 	return incoming

@@ -27,13 +27,13 @@ func TestValuesOfTheFirstPlanDoNotServeAReplannedBlock(t *testing.T) {
 	receiveValues("first", false)
 	block := &plan.Block{Header: &ledger.Header{}, Cross: plan.Section{IsReplanned: true}, Sources: 1 << other.Shard}
 	block.Header.Height = 1
-	e.StartRound(block, nil, true)
+	e.StartRound(block)
 	if e.FindMissingShards() != block.Sources {
 		t.Fatal("the values of the first plan were accepted")
 	}
 	receiveValues("replanned", true)
 	receiveValues("first", false)
-	if values := string(e.CollectValues()[other.Shard]); e.FindMissingShards() != 0 || values != "replanned" {
+	if values := string(e.FindValues(block)[other.Shard]); e.FindMissingShards() != 0 || values != "replanned" {
 		t.Errorf("collected %q, expected the replanned values", values)
 	}
 }

@@ -46,17 +46,17 @@ func TestShardCatchesUpOnBacklogAboveItsBudget(t *testing.T) {
 		for target.FindMissingShards() == 0 {
 			target.DropThrough(nextHeight)
 			nextHeight++
-			target.StartRound(buildBlock(nextHeight, 1, 0), nil, true)
+			target.StartRound(buildBlock(nextHeight, 1, 0))
 			target.RequestOverdueValues(buildBlock(nextHeight+preparedCount-1, 1, 0))
 		}
 	}
-	target.StartRound(buildBlock(nextHeight, 1, 0), nil, true)
+	target.StartRound(buildBlock(nextHeight, 1, 0))
 	network.Isolate(hosts[0], simnet.PartitionSilent)
 	for height := uint64(1); height <= blockCount; height++ {
 		if height == backlogCount {
 			network.Heal()
 		}
-		source.StartRound(buildBlock(height, 0, 1<<1), [][]byte{1: values}, true)
+		source.PushValues(buildBlock(height, 0, 1<<1), [][]byte{1: values}, true)
 		source.DropThrough(height)
 		source.SetStoredHeight(height)
 		network.RunFor(time.Second / 2)

@@ -58,13 +58,13 @@ func TestValuesCrossASlowLinkOnce(t *testing.T) {
 				for target.FindMissingShards() == 0 {
 					target.DropThrough(nextHeight)
 					nextHeight++
-					target.StartRound(buildBlock(nextHeight, 1, 0), nil, true)
+					target.StartRound(buildBlock(nextHeight, 1, 0))
 					target.RequestOverdueValues(buildBlock(nextHeight+1, 1, 0))
 				}
 			}
-			target.StartRound(buildBlock(nextHeight, 1, 0), nil, true)
+			target.StartRound(buildBlock(nextHeight, 1, 0))
 			for height := lostPushCount + 1; height <= blockCount; height++ {
-				source.StartRound(buildBlock(height, 0, 1<<1), [][]byte{1: values}, true)
+				source.PushValues(buildBlock(height, 0, 1<<1), [][]byte{1: values}, true)
 				source.DropThrough(height)
 				source.SetStoredHeight(height)
 			}

@@ -55,5 +55,5 @@ func TestUnawaitedValuesShareTheNextWrite(t *testing.T) {
 func pushValues(e *Exchange, byteCount int, isAwaited bool) {
 	b := &plan.Block{Header: &ledger.Header{}, Targets: 1 << 1}
 	b.Header.Height = 1
-	e.StartRound(b, [][]byte{1: make([]byte, byteCount)}, isAwaited)
+	e.PushValues(b, [][]byte{1: make([]byte, byteCount)}, isAwaited)
 }
