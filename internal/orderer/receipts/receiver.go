@@ -12,13 +12,9 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-const (
-	// maxBundleFieldCount bounds the memory of decoding a bundle, which precedes its
-	// verification. A transaction adds at most a submission, its ID and a reply.
-	maxBundleFieldCount = 3 * ledger.MaxTransactionsPerBlock
-	// progressPeriod separates the pairings that are computed only to learn the executors' progress.
-	progressPeriod = 50 * time.Millisecond
-)
+// maxBundleFieldCount bounds the memory of decoding a bundle, which precedes its
+// verification. A transaction adds at most a submission, its ID and a reply.
+const maxBundleFieldCount = 3 * ledger.MaxTransactionsPerBlock
 
 // Waiters is the set of unanswered submissions and blocks.
 type Waiters interface {
@@ -55,10 +51,9 @@ type Receiver struct {
 	waiters     Waiters
 	checkpoints Checkpoints
 
-	stream        *stream.Receiver
-	stallWatch    *stream.StallWatch
-	filters       []filterState
-	progressTimer node.Timer
+	stream     *stream.Receiver
+	stallWatch *stream.StallWatch
+	filters    []filterState
 }
 
 type filterState struct {
@@ -79,7 +74,6 @@ func NewReceiver(
 	r.stream = stream.NewReceiver(env, collection, verifier.filters, func(filter ledger.NodeID) *wire.Ack {
 		return &wire.Ack{Next: r.filters[filter.Index()].nextSequence, FirstBodyHeight: r.waiters.GetFirstAwaitedHeight()}
 	})
-	r.progressTimer = env.NewTimer(r.verifyUnawaited)
 	r.stallWatch = stream.NewStallWatch(env, r.stream, func() (uint64, bool) {
 		height, found := waiters.FindUnansweredBlock()
 		return height, found && height < waiters.GetFirstAwaitedHeight()
@@ -182,23 +176,24 @@ func (r *Receiver) addUnawaited(received *release) {
 	first := received
 	for _, state := range r.filters {
 		if state.unawaited == nil || !state.unawaited.isCopyOf(received) {
-			node.StartTimer(r.progressTimer, progressPeriod)
+			r.verifier.progress.addReceiver(r)
 			return
 		}
 		if state.unawaited.receivedAt.Before(first.receivedAt) {
 			first = state.unawaited
 		}
 	}
-	r.progressTimer.Stop()
+	r.verifier.progress.removeReceiver(r)
 	r.handleVerified(first)
 }
 
-func (r *Receiver) verifyUnawaited() {
+// queueUnawaited adds the last unawaited bundle of each filter to the verifier's next batch.
+func (r *Receiver) queueUnawaited() {
 	for index := range r.filters {
 		last := r.filters[index].unawaited
 		r.filters[index].unawaited = nil
 		if last != nil && last.statement.Height > r.waiters.GetAnsweredHeight() {
-			r.verifier.verify(last, r.handleVerified)
+			r.verifier.addCopy(last, r.handleVerified)
 		}
 	}
 }

@@ -66,6 +66,7 @@ type Verifier struct {
 	pending   []*unverifiedRelease
 	isRunning bool
 	timer     node.Timer
+	progress  progressScheduler
 	// suspendedAt holds, by filter, the time of its last invalid signature, or the zero time.
 	suspendedAt    []time.Time
 	lastCopyNumber uint64
@@ -75,6 +76,7 @@ type Verifier struct {
 func NewVerifier(env node.Env, getKey func() *ledger.ReleaseKey, filters []ledger.NodeID) *Verifier {
 	v := &Verifier{env: env, getKey: getKey, filters: filters, suspendedAt: make([]time.Time, len(filters))}
 	v.timer = env.NewTimer(v.verifyOverdue)
+	v.progress = progressScheduler{env: env, timer: env.NewTimer(v.verifyProgress)}
 	return v
 }
 
@@ -112,6 +114,11 @@ func (v *Verifier) findCopy(received *release) *unverifiedRelease {
 // verify calls onValid if received has the cluster's signature. Copies that are pending
 // together cause one call, with the first of them and the bundle of any.
 func (v *Verifier) verify(received *release, onValid func(*release)) {
+	v.addCopy(received, onValid)
+	v.verifyOverdue()
+}
+
+func (v *Verifier) addCopy(received *release, onValid func(*release)) {
 	pending := v.findCopy(received)
 	if pending == nil {
 		pending = &unverifiedRelease{release: received, onValid: onValid}
@@ -122,7 +129,6 @@ func (v *Verifier) verify(received *release, onValid func(*release)) {
 	if bits.OnesCount32(pending.senders) == len(v.filters) {
 		v.applyVerdict(pending, true)
 	}
-	v.verifyOverdue()
 }
 
 // getWaitingTime returns the time until the first grace period of a pending release ends.
