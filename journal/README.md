@@ -66,6 +66,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [Choosing the release delay by regret](release-delay.md), which replaces that entry's rules for delays and polls
 - [Fewer writes between executors](deferred-values.md)
 - [Sessions that are derived before a block needs them](announced-sessions.md)
+- [A starved node that every quorum needs: its own work](queued-blocks.md)
 - [Waits inside the firewall](small-blocks.md)
 - [Deferring the blocks that no local client awaits](deferred-blocks.md)
 - [An orderer's socket writes at the peak](orderer-writes.md)
