@@ -56,6 +56,6 @@ func init() {
 		{"Bodies are synced before their records", "internal/storage/batchlog/flush.go", "w.file.Sync()", "error(nil)"},
 		disable("A truncated segment is detected", "internal/storage/batchlog/log.go", "file.GetSize() < int64(length)"),
 		{"Backlog: ends only with a verified release", "internal/orderer/receipts/receiver.go",
-			"r.verifier.verify(last, r.handleVerified)", "r.handleVerified(last)"},
+			"r.verifier.addCopy(last, r.handleVerified)", "r.handleVerified(last)"},
 	}...)
 }
