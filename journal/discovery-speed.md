@@ -25,7 +25,8 @@ The limit is two round trips, one read and one write, so half the rate of the sa
 5. It reads each shard at its own position. Under contention, half of the gets had needed a second round to agree on one. Changes 4 and 5 together left 3.6 to 3.9 positions.
 6. It reads the farther members' records only if most of the nearest 16 runs lack theirs. That left 3.3 positions, of a possible 3 on two shards.
 
-The changes were timed only in those groups.
+The changes were timed only in those groups. On 16 cores of a quiet machine, in three alternating runs, allocations rose from 37-44 a second to 131-152 with the SDK and from 37-43 to 111-140 through the gateway. Commands stayed at 26-31.
+The new version's runs shared that machine with another deployment, and its SDK calls with fixed keys reached only 363-380 a second there, against 764-928. Whether that deployment was the cause is not established.
 
 **What stands in the way.** An allocation is still 2.5 times from the limit on those cores. It needs a query on each shard and a write on both, while the client spends about 12 ms, of which the runs take 3.
 A receipt needs a second round for its leaf. A command starts without hints. A new lot that precedes the others makes every concurrent order miss, which no spare key can prevent:
