@@ -61,7 +61,7 @@ def build_national_run() -> dict[str, Any]:
 def build_company_run(shard_count: int, rates: list[int]) -> dict[str, Any]:
     """Raise the rate of one company until it is saturated. With one shard, the cross-shard transactions stay within it."""
     mix = [entry | {"shard_span": min(entry["shard_span"], shard_count)} for entry in get_mix("one-company")]
-    phases = [Phase("gap-warmup", 4, rates[0] // 2, mix), Phase("profiled", 6, rates[0], mix), *(Phase(f"rate-{rate}", 7, rate, mix) for rate in rates)]
+    phases = [Phase("gap-warmup", 4, rates[0] // 2, mix), Phase("profiled", 4, rates[0], mix), *(Phase(f"rate-{rate}", 7, rate, mix) for rate in rates)]
     return load_workload("one-company") | {"shards": shard_count, "phases": [phase._asdict() for phase in phases]}
 
 
@@ -98,8 +98,8 @@ def main() -> None:
             restrict_companies(workload, arguments.companies)
     workloads |= {
         "national": build_national_run(),
-        "one-shard": build_company_run(1, [30_000, 40_000, 50_000, 60_000, 80_000]),
-        "eight-shards": build_company_run(8, [150_000, 200_000, 250_000, 300_000, 400_000]),
+        "one-shard": build_company_run(1, [40_000, 55_000, 70_000, 85_000, 100_000]),
+        "eight-shards": build_company_run(8, [200_000, 275_000, 350_000, 425_000, 500_000]),
     }
     for name, workload in workloads.items():
         (arguments.output_directory / f"{name}.json").write_text(json.dumps(workload | {"seed": arguments.seed}))
