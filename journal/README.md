@@ -33,6 +33,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [The credit window, lanes and the hard timing limit on 352 machines](flow-lanes-trial.md)
 - [The full topology in virtual time](full-size-model.md)
 - [Intervals by delay, shared writes and delays by regret on 352 machines](second-trial.md)
+- [Eight shards, three sites and 45 companies on separate machines](third-trial.md)
 - [Block pacing](pacing.md)
 - [One block budget per cluster](block-budget.md)
 - [Admission by the age of unanswered work](admission.md)
