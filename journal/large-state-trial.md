@@ -56,5 +56,31 @@ The same machines took 30,000 writes of 200 bytes a second. One more machine wit
 
 ### Question
 
-Do the bounds hold, and does v0.4.0 miss them, if the values of the snapshot of 12 million records exceed the memory that the page cache can use?
+Do the bounds hold, and does v0.4.0 miss them, if the values of the last snapshot exceed the memory that the page cache can use?
 One machine cannot answer that for a rebuild, and has so far imitated it by evicting files.
+
+### Method
+
+The machines and the workload were as above, with `--empty-at 110 --held-memory-mb 5400` for both versions: another process held 5.4 of each executor's 8.4 GB. That left a page cache of at most 2.4 GB.
+The disks were not capped, and nothing evicted files. The last snapshot came after about 300 s, with 14 to 15 million records and 3.8 to 4.1 GB. Packets between tiers that are not adjacent were dropped.
+
+**That snapshot is certified after 420 to 460 s, so a load of 420 s may end before its checkpoint.** We learned that from the first run of v0.4.0, and lengthened the workload to 460 s. The earlier trial had the shorter load too.
+The longer runs had a generator with 2 cores instead of 4, which also checked the previous history during the first minute of run 3.
+
+### Results
+
+| | Run 1 | Run 2 | Run 3 | v0.4.0, run 1 | v0.4.0, run 2 |
+|---|---|---|---|---|---|
+| Load, s | 420 | 460 | 460 | 420 | 460 |
+| Longest commit gap, ms | 127 | 157 | 118 | 76 | **Over 49,000** |
+| Dropped | 0 | 0 | 0 | 0 | 11% |
+| Median and p99, ms | 73, 336 | 79, 371 | 115, 169 | 103, 238 | 92, unbounded |
+| From the loss of the disk until ready, s | 145 | 132 | 190 | **Over 320** | 300 |
+| The last snapshot's root | Computed | Computed | Computed | Not computed | Awaited |
+| A remaining executor's disk reads after 310 s, GB | 16 | 17 | 17 | 27 to 30 | 49 to 58 |
+| History | Passed | Passed | Passed | Passed | 1,984 outcomes unknown |
+
+In its second run, v0.4.0 gave no receipt from 421 s until the load ended at 470, and each executor reported that it waited for its snapshot. The nodes were stopped 15 s later, so the gap's length is unknown.
+The new code computed that root after about 400 s. Its p99 misses the goal of 100 ms; most of the worst windows of 10 s were during the rebuild.
+
+One further start is void: the nodes of a run met those of the previous one, which had yet to stop, and accepted their checkpoint.
