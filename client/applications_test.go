@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -36,7 +37,7 @@ func TestApplicationsUnderRandomFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			client.RunUnderRandomFaults(t, seed, client.Contract{Name: "counter", Source: []byte(counterSource)}, replaceFile, loadRows, evaluateCall)
+			client.RunUnderRandomFaults(t, seed, client.Contract{Name: "counter", Source: []byte(counterSource)}, replaceFile, loadRows, evaluateCall, writePallet)
 		})
 	}
 }
@@ -151,4 +152,29 @@ func evaluateCall(t *testing.T, c *client.Client, collection string, stepIndex i
 		t.Errorf("the receipt is %+v, expected the value %s", receipt, expected)
 	}
 	checkEvaluation(new(receipt.ID.Position - 1))
+}
+
+// writePallet has enough values to be staged in a topology with several shards. Its counter shows a second execution.
+func writePallet(t *testing.T, c *client.Client, collection string, stepIndex int) {
+	const unitCount = 40
+	value, keys := bytes.Repeat(fmt.Append(nil, stepIndex%10), 1<<10), []string{"pallets"}
+	transaction := client.Transaction{Collection: collection, IdempotencyKey: fmt.Sprint("pallet ", stepIndex), Operations: []client.Operation{client.Add(keys[0], 1)}}
+	for index := range unitCount {
+		keys = append(keys, fmt.Sprint("unit/", index))
+		transaction.Operations = append(transaction.Operations, client.Put(keys[index+1], value))
+	}
+	for range 2 {
+		repeatUntilComplete(t, func(ctx context.Context) error {
+			_, err := c.Submit(ctx, transaction)
+			return err
+		})
+	}
+	repeatUntilComplete(t, func(ctx context.Context) error {
+		snapshot, err := c.GetAt(ctx, client.Query{Collection: collection}, keys...)
+		if err == nil && (string(snapshot.Values[0].Data) != fmt.Sprint(stepIndex+1) ||
+			slices.ContainsFunc(snapshot.Values[1:], func(unit client.Value) bool { return !bytes.Equal(unit.Data, value) })) {
+			t.Errorf("after pallet %d, the counter is %s, or a unit has another value", stepIndex, snapshot.Values[0].Data)
+		}
+		return err
+	})
 }
