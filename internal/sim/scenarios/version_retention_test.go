@@ -71,6 +71,11 @@ func raceBases(s *scenario) {
 	}
 	s.waitUntilErased(private, privatePosition)
 	s.waitUntilErased(shared, sharedPosition)
+	// The kinds and positions of the queries are random, so those so far may include no scan of a retained position.
+	for round := 0; round < 20 && s.Counters["query/scan"] == 0; round++ {
+		s.StartQueries()
+		s.runFor(time.Second)
+	}
 	stopLoad()
 	s.requireTrue(s.Counters["query/pruned"] > 0 && s.Counters["query/scan"] > 0, "expected both refused and answered queries")
 }
