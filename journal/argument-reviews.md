@@ -154,3 +154,24 @@ All runs were simulated, and only the first finding's became a test.
 | Voters no longer notified the origins of other shards, and a lane fetches neither over 256 KiB nor a batch that the leader lacks. A faulty relay outside the seat was then never replaced | After 4 s, the median write still took 180 to 600 ms, against 11 to 15 before the lane's fetch | Fixed: `TestRelayIsReplacedIfOnlyVotersFetchItsBatches`. The same writes take 13 to 15 ms |
 | A relay that omits one follower and its own reports causes one notice where two are needed | In the leader's company each write took 200 to 400 ms, and restoring the voters' notices did not help: only the leader fetched | Fixed there by a notice for an overdue offer without reports. In another company, by [a notice that names the reporters](lane-relays.md#faulty-relays) |
 | Followers relay what they fetch before they verify it. A faulty leader can so charge forged batches to an honest relay and origin, and an exempt follower keeps them until they expire | By reading only | Open. The voters' fetch replaces a full lane, so it costs time only |
+
+## Debts, announced sessions, limits per shard and queued blocks
+
+This model-written review covers these mechanisms as they first landed. Its model wrote none of them. It found no loss and no wrong answer.
+
+| Argument | Verdict | Checked | Not checked |
+|---|---|---|---|
+| [The timing limit](../docs/internals/guarantees.md#proof), with delays priced by their margin, ceilings, and the partners' debts | **Holds,** by reading every line of `filter/deadline` | Debts, required balances, ceilings, `HoldsWindow` and a debtor's raised delay follow from public values. Ages, costs and the omitted wait for the last share reach only `reveal`. A change of a level cannot run out of bits halfway | The leak through the machine's load, which the limit omits |
+| [Authority keys](../docs/internals/keys.md#authority-keys) at executors with different configurations | **Holds,** by reading | `ApplyAuthorities` clears every field that a forged credential lacks and a result uses. The credential cache holds the lowest signing epoch, and no verdict. Revocations, attestations and shown credentials use the header's epoch, and a block waits for an adopted key | A removed member's later key |
+| [Announced sessions](announced-sessions.md) | **Holds,** by reading | Repeated and invalid encapsulations, a prefetch that never completes, the size limit of a submission, and that no result uses an announcement | How much the announcement's 34 bytes help an orderer to link submissions |
+| Limits per shard, compact staging, and certified cross-shard batches | **Holds** | Blocks of 15 MiB in one and two companies, with withheld batches, reports or finalizations, a killed leader, a power loss and a moved seat. Staged transactions under random faults, in 100 seeds. Retries across the two staged forms, by reading | More than four shards |
+| Queued blocks in one job, and scans that skip deleted ranges | **Holds,** by reading | That no repeatable error follows a stored block of the same job, and that the ranges stop at every key of a memtable | Nothing beyond their own tests and fresh seeds was run |
+| Deferred deliveries and values, lanes with one shard, and the timer for a missed batch | **No stall found** | `TestLatencyRecoversAfterEachEvent` with `-every-combination`: 12 events in 4 layouts, including format 4 with the earlier wire version. No latency exceeded 60 ms from 8 s after an event | Real nodes of v0.4.0, except in the history check below |
+| Shared discoveries | **Holds,** by reading | An evaluation fixes every collection's position before its concurrent reads, and a discovery only lists keys | |
+
+| Finding | Evidence | Now |
+|---|---|---|
+| The first debts let questions at deadlines use up the refill that a poll needed, and a rival's slow blocks in a common collection were its victim's debt too | In the policy's model, a collection waited for up to 289 s instead of 14, and one without the rival 68 s instead of 7 | Fixed before it landed. The waits are at most 14 s and 0.11 s. A rival that aims at its own delay makes its own collections wait for up to 38 s |
+| An orderer panicked if its seat moved while it read batches for a peer. v0.4.0 has the same code | Seed 5000056 | Fixed |
+| A rebuild that is slower than the bases never ends | Seed 5001565 | [Open](bugs/coupled-progress/rebuild-slower-than-bases.md) |
+| The receipt verifier of v0.4.0 does not know the compact staged form, and rejects such a proof with its request | By reading | It needs an upgrade before format 5 |

@@ -134,6 +134,22 @@ A model that wrote none of these changes read every existing test that changed a
 | `TestSlowTransfersBlockNoOtherUserOrCollection` | A user's second collection is refused | It follows the new limit, so only other users are protected |
 | The vaccine example, purges of files, processor counts, sorted sets' prefixes, fixtures and signatures | Further cases or new interfaces | As strict, or stricter |
 
+The same model read these later changes.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's check of wire versions | Once a collection is in format 5, any message may reach an upgraded receiver on an earlier connection. That held only for lanes | **Looser,** by this reviewer: a collection's interval caused a false alarm in 3 of 400 seeds. An old program still may get no new field |
+| The end of a random run with a retention | Delays are at most 5 ms | **Looser,** by this reviewer, because of an open bug that has its own test |
+| `TestBasesRaceWithOutagesAndStateTransfers` | It queries again until one query is a scan | Same assertion, which only shows coverage |
+| `TestBacklogOfFullBlocksCausesNoLeaderChange` | In format 5 the backlog must last 0.75 s instead of 3 | As strict in format 4, which it still runs. Format 5 has no backlog of seconds under that load |
+| `TestWaitForSnapshotDoesNotGrowWithItsCost` | The allowed work per block is half as large again | **Looser:** the snapshot now ends after two thirds of its schedule |
+| `TestIntervalFollowsLateReleasesIfItSavesBlocks`, `TestStoppedExecutorsWithdrawTheInterval`, the budget's tests of a late firewall | Other steps; an interval lasts a second longer, and stopped executors first raise it | They assert the new rule exactly |
+| `TestKeysAreDiscoveredWithoutADiscoveryFunction`, `testEvaluationResults` | A key from the position is refused, and a past dry run has a default time | They follow the new behavior, which has its own tests |
+| `TestValuesOfStreamedBatchesShareWritesUntilTheCommit` | Removed with that deferral | |
+| `TestRivalsRareSlowBlocksDelayNoOtherPartner`, `TestCompactionBufferDoesNotGrowWithLogHeight`, `TestRecoveredDirectoryWithFollowersAsksForResumeClients` | Known bugs became assertions | Stricter |
+| `TestLastRowWaitsForLastShareBeforeDeadline`, the Kraft case of reviews | Other latencies | Same assertions |
+| The mirror's temporary file, staging in both forms, the rotation's steps, the exchange's fixtures | Further cases or new interfaces | As strict, or stricter |
+
 Two scenarios had failed for rare seeds: `TestExecution06AlteredStateIsRejected` (2 of 2,000 at 515b5fd7) and `TestStarvedVoterEndsNoTermAndLeadsNone` (1 of 1,000).
 They pass 10,000 and 5,000 runs now. In the first, a transfer could finish without asking the faulty peer, and it now asks all peers. The second has since taken the SDK's retries. Neither cause was bisected.
 
