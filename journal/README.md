@@ -13,6 +13,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [Leaders and relays by measured speed](leader-speed.md)
 - [Orderers that lack CPU time](slow-orderers.md)
 - [Fewer blocks for a slow node that every quorum needs](slow-survivors.md)
+- [An interval for each collection whose releases are late](collection-intervals.md)
 - [How a commit reaches the rest of a company](commit-attestations.md)
 - [Shortening the commit path](commit-path.md)
 - [One sync for a vote](vote-log.md)

@@ -21,7 +21,7 @@ const (
 	eventsPerTransaction, maxUnloadedLateness = 16, time.Millisecond
 	// At about affordableBlocksPerSecond, most of a remaining delay is stalls, which fewer blocks do not
 	// shorten. The interval then grows by only 1/longDelayDivisor of the delay.
-	affordableBlocksPerSecond, longDelayDivisor = 256, 4
+	affordableBlocksPerSecond, longDelayDivisor = 256, 8
 	// An overload that persists at minBlocksPerSecond has another cause than the number of blocks.
 	minBlocksPerSecond = 32
 )
@@ -116,7 +116,7 @@ func (b *Budget) updateInterval() {
 	b.latenesses.AddSample(lateness)
 	// The more collections share the load, the longer the interval from which one of their blocks holds several transactions.
 	delay := time.Duration(max(eventsPerTransaction, activeCount/2)) * (max(lateness, b.latenesses.GetMedian()/2) - maxUnloadedLateness)
-	delay = limitDelay(delay, max(time.Duration(activeCount)*time.Second/affordableBlocksPerSecond, maxPeriod))
+	delay = min(delay, max(time.Duration(activeCount)*time.Second/affordableBlocksPerSecond, maxPeriod)+delay/longDelayDivisor)
 	if activeCount == 0 {
 		limit = 0
 	}
@@ -138,11 +138,6 @@ func (b *Budget) updateInterval() {
 	if activeCount > 0 && (requested > 0 || b.controller.excessDuration > 0) {
 		b.startProbe()
 	}
-}
-
-// limitDelay returns the interval for delay, if the nodes can afford a block per affordableInterval.
-func limitDelay(delay, affordableInterval time.Duration) time.Duration {
-	return min(delay, affordableInterval+delay/longDelayDivisor)
 }
 
 // getRequestedStep follows the slowest orderer that every quorum needs: the (f+1)th, if a disconnected one counts as slowest.

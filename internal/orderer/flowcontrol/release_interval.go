@@ -36,10 +36,11 @@ func (o owedBlock) getDelay(now time.Time) time.Duration {
 	return time.Duration(float64(max(now.Sub(o.deliveredAt)-maxUnloadedLatency, 0)) * float64(amortizingWork) / (float64(amortizingWork) + o.work))
 }
 
-// selectStep returns the step for delay, and whether its interval saves blocks.
+// selectStep returns the step for delay, and whether its interval saves blocks. Beyond maxPeriod, most of a delay is stalls
+// and deadlines, which fewer blocks do not shorten.
 func (r *releaseInterval) selectStep(delay time.Duration, now time.Time) (selected step, isUseful bool) {
 	minUsefulInterval := time.Duration(minMergedCount * float64(ratePeriod) / max(r.transactionCount.getValue(now), 1))
-	selected = selectStep(min(limitDelay(delay, maxPeriod), max(minUsefulInterval*3/2, maxReleaseInterval)))
+	selected = selectStep(min(delay, maxPeriod+delay/4, max(minUsefulInterval*3/2, maxReleaseInterval)))
 	return selected, selected.getInterval() >= minUsefulInterval
 }
 
