@@ -8,16 +8,13 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
-// One release in ten takes 30 ms, which sets the deadline. The third share is always 3 ms behind the others.
+// The releases take 0 to 30 ms, so the deadline leaves most of them time. The third share is always 3 ms behind the others.
 func TestLastRowWaitsForLastShareBeforeDeadline(t *testing.T) {
 	const blockCount = 400
 	behaviors := map[ledger.NodeID]behavior{}
 	for index, lag := range []time.Duration{0, 0, 3 * time.Millisecond} {
 		behaviors[testCluster.Executor(index)] = delayReleases(func(sequence uint64) time.Duration {
-			if sequence%10 == 0 || sequence < 50 {
-				return lag + 30*time.Millisecond
-			}
-			return lag
+			return lag + time.Duration(sequence*7%11)*3*time.Millisecond
 		})
 	}
 	w := newPacedWorld(t, blockCount, behaviors)

@@ -1,6 +1,7 @@
 package deadline
 
 import (
+	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -63,13 +64,17 @@ type driver struct {
 
 const testBitsPerSecond = BitsPerSecond / 2
 
-// newTestScheduler gives collection 0 no partner, and each other collection its own.
 func newTestScheduler(row, collectionCount int) *Scheduler {
+	return NewScheduler(row, 1, listTestPartners(collectionCount), BitsPerSecond)
+}
+
+// listTestPartners gives collection 0 no partner, and each other collection its own.
+func listTestPartners(collectionCount int) [][]ledger.CompanyID {
 	partners := make([][]ledger.CompanyID, collectionCount)
 	for index := 1; index < collectionCount; index++ {
 		partners[index] = []ledger.CompanyID{ledger.CompanyID(1 + (index-1)%44)}
 	}
-	return NewScheduler(row, 1, partners, BitsPerSecond)
+	return partners
 }
 
 func newDriver(collectionCount int) *driver {
@@ -148,4 +153,10 @@ func (d *driver) stallFor(duration time.Duration, stalledCount int, latency time
 		}
 		return latency
 	}
+}
+
+// findLevel returns the lowest level with at least the given delay, or maxLevel.
+func findLevel(delay time.Duration) level {
+	index, _ := slices.BinarySearch(levelDelays[:maxLevel], delay)
+	return level(index)
 }

@@ -17,8 +17,6 @@ const (
 type estimator struct {
 	collections []collectionAges
 	groups      []outsideAges
-	// overloadedAt is the last time at which the shared delay was long.
-	overloadedAt time.Time
 }
 
 type collectionAges struct {
@@ -29,9 +27,8 @@ type collectionAges struct {
 	// The first sampledCount releases of the backlog have been added to ages. They were certified by certifiedAt.
 	sampledCount int
 	certifiedAt  time.Time
-	// During a review, pendingAge is as in sample, and isWaiting is true if the backlog waits only for its deadlines.
-	pendingAge time.Duration
-	isWaiting  bool
+	// During a review, isWaiting is true if the backlog waits only for its deadlines.
+	isWaiting bool
 }
 
 // outsideAges describes the shared delay from the view of all collections outside one group.
@@ -57,38 +54,37 @@ func newEstimator(groups []groupSet) estimator {
 func (c *collectionAges) getLongest() time.Duration { return c.ages[len(c.ages)-1] }
 
 // endPeriod adds the period's samples to the tables.
-func (e *estimator) endPeriod(shared level, own []level, spentBits float64, price latencyPrice, now time.Time) {
-	if levelDelays[shared] > minLongDelay || e.overloadedAt.After(now) {
-		e.overloadedAt = now
-	}
+func (e *estimator) endPeriod(shared level, own []level, model costModel, getOwnModel func(collectionIndex int) costModel, now time.Time) {
 	var active []*collectionAges
-	totals, isAnyWaiting, commonAge := periodTotals{spentBits: spentBits}, false, time.Duration(0)
+	totalCount, isAnyWaiting, commonAge := 0, false, time.Duration(0)
 	for index := range e.collections {
 		c := &e.collections[index]
 		if isAnyWaiting = isAnyWaiting || c.isWaiting; len(c.ages) > 0 {
 			slices.Sort(c.ages)
-			active, totals.releaseCount = append(active, c), totals.releaseCount+len(c.ages)
+			active, totalCount = append(active, c), totalCount+len(c.ages)
+		}
+	}
+	for index := range e.groups {
+		group := &e.groups[index]
+		if group.pendingAge = e.findPendingAge(group, shared); len(active) == 0 && isAnyWaiting {
+			group.repeatSample(shared, model, now)
 		}
 	}
 	if len(active) > 0 {
-		commonAge = e.sampleGroups(excludeOutliers(active), totals, shared, price, now)
-	} else if isAnyWaiting {
-		for index := range e.groups {
-			e.groups[index].repeatSample(e.findPendingAge(&e.groups[index], shared), shared, price, now)
-		}
+		commonAge = e.sampleGroups(excludeOutliers(active), totalCount, shared, model, now)
 	}
 	for index := range e.collections {
 		c, current := &e.collections[index], max(shared, own[index])
 		if len(c.ages) > 0 {
-			s := newSample(c.ages, periodTotals{releaseCount: totals.releaseCount}, current)
-			// A stall of many collections concerns the shared delay, and so do the last releases of an overload.
-			s.canRaise = (commonAge <= levelDelays[shared] || s.longest > outlierFactor*commonAge) && now.Add(-s.longest-reviewPeriod).After(e.overloadedAt)
-			s.share, s.pendingAge = float64(len(c.ages))/float64(totals.releaseCount), c.pendingAge
-			c.addSample(s, current, price, now)
+			s := newSample(c.ages, totalCount)
+			// A stall of many collections concerns the shared delay.
+			s.isOutlier = s.getLongest() > outlierFactor*commonAge
+			s.canRaise = s.isOutlier || commonAge <= levelDelays[shared]
+			c.addSample(s, current, getOwnModel(index), now)
 		} else if c.isWaiting && own[index] > 0 {
-			c.repeatSample(0, current, price, now)
+			c.repeatSample(current, getOwnModel(index), now)
 		}
-		c.ages, c.pendingAge, c.isWaiting = c.ages[:0], 0, false
+		c.ages, c.isWaiting = c.ages[:0], false
 	}
 }
 
@@ -100,7 +96,7 @@ func excludeOutliers(active []*collectionAges) []*collectionAges {
 }
 
 // sampleGroups returns the longest age that remains after the exclusion of any one group.
-func (e *estimator) sampleGroups(active []*collectionAges, totals periodTotals, shared level, price latencyPrice, now time.Time) (commonAge time.Duration) {
+func (e *estimator) sampleGroups(active []*collectionAges, totalCount int, shared level, model costModel, now time.Time) (commonAge time.Duration) {
 	commonAge = math.MaxInt64
 	var ages []time.Duration
 	for index := range e.groups {
@@ -115,17 +111,16 @@ func (e *estimator) sampleGroups(active []*collectionAges, totals periodTotals, 
 			}
 		}
 		slices.Sort(ages)
-		s := newSample(ages, totals, shared)
-		if s.canRaise, commonAge = hasOthers, min(commonAge, s.longest); !hasOthers {
+		s := newSample(ages, totalCount)
+		if s.canRaise, commonAge = hasOthers, min(commonAge, s.getLongest()); !hasOthers {
 			commonAge = 0
 		}
-		s.pendingAge = e.findPendingAge(group, shared)
-		group.addSample(s, shared, price, now)
+		group.addSample(s, shared, model, now)
 	}
 	return commonAge
 }
 
-// findPendingAge returns sample.pendingAge for the collections outside group that rely on the shared delay.
+// findPendingAge returns regretTable.pendingAge for the collections outside group that rely on the shared delay.
 func (e *estimator) findPendingAge(group *outsideAges, shared level) (age time.Duration) {
 	for index := range e.collections {
 		if c := &e.collections[index]; !c.groups.hasGroup(group.groupIndex) && c.pendingAge < levelDelays[shared]+minOutageTime {
@@ -136,10 +131,10 @@ func (e *estimator) findPendingAge(group *outsideAges, shared level) (age time.D
 }
 
 // chooseSharedLevel returns a higher level only if that is justified without any one group.
-func (e *estimator) chooseSharedLevel(current level, rule changeRule) level {
+func (e *estimator) chooseSharedLevel(current level, fill float64, lowersInSteps bool) level {
 	chosen := level(maxLevel)
 	for index := range e.groups {
-		chosen = min(chosen, e.groups[index].chooseLevel(current, rule))
+		chosen = min(chosen, e.groups[index].chooseLevel(current, fill, lowersInSteps))
 	}
 	return chosen
 }

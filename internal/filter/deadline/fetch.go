@@ -59,7 +59,7 @@ func (s *Scheduler) DecideFetch(fetch *Fetch, hasBodies []bool, now time.Time) (
 		fetch.DueAt = now.Add(wait)
 		return 0, false
 	}
-	startBits, age := s.bucket.spentBits, now.Sub(fetch.StartedAt)
+	startBalance, age := s.bucket.balance, now.Sub(fetch.StartedAt)
 	switch {
 	case s.bucket.reveal(&f.isComplete[min(fetch.missCount, len(f.isComplete)-1)], !slices.Contains(hasBodies, false)):
 		keptCount, isFinished = len(hasBodies), true
@@ -71,6 +71,7 @@ func (s *Scheduler) DecideFetch(fetch *Fetch, hasBodies []bool, now time.Time) (
 	default:
 		fetch.DueAt, fetch.missCount = now.Add(max(age, f.minDelay)), fetch.missCount+1
 	}
-	f.allowance.balance -= s.bucket.spentBits - startBits
+	f.allowance.balance -= startBalance - s.bucket.balance
+	s.debts.noteSpending(&s.bucket, startBalance)
 	return keptCount, isFinished
 }

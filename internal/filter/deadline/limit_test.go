@@ -59,7 +59,7 @@ func TestEveryChoiceOfTheInnerSideIsPaidFor(t *testing.T) {
 		"empty bucket": {[]block{{0, 0}, {1, 0}, {0, 2 * ms}, {1, 4 * ms}}, shortOptions, 4 * ms, 12 * ms, maxAnswerBits + 2},
 		"reviews": {
 			[]block{{0, 0}, {1, 1100 * ms}, {0, 1300 * ms}, {1, 1500 * ms}},
-			[]testRelease{{latency: 0}, {latency: 20 * ms}, {latency: 45 * ms}, {latency: 40 * ms}, {latency: 60 * ms}}, 100 * ms, 1610 * ms, 400,
+			[]testRelease{{latency: 0}, {latency: 20 * ms}, {latency: 45 * ms}, {latency: 60 * ms}, {latency: 95 * ms}}, 100 * ms, 1610 * ms, 400,
 		},
 		"reviews before the first deadline": {
 			[]block{{0, 0}, {1, 200 * ms}, {0, 600 * ms}},

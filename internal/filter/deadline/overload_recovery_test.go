@@ -8,22 +8,33 @@ import (
 	"time"
 )
 
-// twoRows runs one filter of each row in series, with 7 busy collections, 7 with a block per second, and 7 with one per 4 s.
+// twoRows runs one filter of each row in series.
 type twoRows struct {
 	outer, inner *driver
 	random       *rand.Rand
+	// intervals has the mean times between two blocks, which the collections take in turn.
+	intervals []time.Duration
 	// windowSize is the limit of a collection's unanswered blocks.
 	windowSize int
 	// sentAges has the age at which each release has left row 0.
 	sentAges []time.Duration
 }
 
-var blockIntervals = [...]time.Duration{blockInterval, time.Second, 4 * time.Second}
-
+// newTwoRows has 7 busy collections, 7 with a block per second, and 7 with one per 4 s.
 func newTwoRows(seed uint64, windowSize int) *twoRows {
-	const collectionCount = 7 * len(blockIntervals)
-	r := &twoRows{outer: newDriver(collectionCount), inner: newDriver(collectionCount), random: rand.New(rand.NewPCG(seed, 1)), windowSize: windowSize}
+	const collectionCount = 21
+	r := joinRows(newDriver(collectionCount), newDriver(collectionCount), seed)
 	r.outer.Scheduler = newTestScheduler(0, collectionCount)
+	r.intervals, r.windowSize = []time.Duration{blockInterval, time.Second, 4 * time.Second}, windowSize
+	return r
+}
+
+// joinRows discards the releases that wait in the drivers.
+func joinRows(outer, inner *driver, seed uint64) *twoRows {
+	r := &twoRows{outer: outer, inner: inner, random: rand.New(rand.NewPCG(seed, 1))}
+	for index := range outer.backlogs {
+		outer.backlogs[index].releases, inner.backlogs[index].releases = nil, nil
+	}
 	r.outer.onSend = func(_ int, age time.Duration, _ bool) { r.sentAges = append(r.sentAges, age) }
 	r.inner.onSend = func(index int, age time.Duration, _ bool) {
 		releases := r.outer.backlogs[index].releases
@@ -37,7 +48,7 @@ func (r *twoRows) runFor(duration time.Duration, getLatency func(collectionIndex
 	r.sentAges = nil
 	for elapsed := time.Duration(0); elapsed < duration; elapsed += Resolution {
 		for index, outer := range r.outer.backlogs {
-			if r.random.Int64N(int64(blockIntervals[index%len(blockIntervals)])) < int64(Resolution) && len(outer.releases) < r.windowSize {
+			if r.random.Int64N(int64(r.intervals[index%len(r.intervals)])) < int64(Resolution) && len(outer.releases) < r.windowSize {
 				inner := r.inner.backlogs[index]
 				inner.releases = append(inner.releases, testRelease{acceptedAt: r.inner.now, latency: getLatency(index, elapsed)})
 				outer.releases = append(outer.releases, testRelease{acceptedAt: r.outer.now, latency: never})

@@ -73,15 +73,16 @@ func inspectPoll(backlogs []lateBacklog, partEnd, now time.Time) pollAnswers {
 	return secret
 }
 
-// pollTogether sends some of the due releases of late collections, and reports whether any of those remains late.
+// pollTogether sends some of the due releases of late collections.
 // One stall ends for all of them at about the same time, so it first asks about all together.
-func (s *Scheduler) pollTogether(backlogs []lateBacklog, q *pollQuestions, now time.Time) (isAnyLate bool) {
+func (s *Scheduler) pollTogether(backlogs []lateBacklog, q *pollQuestions, now time.Time) {
 	if len(backlogs) == 0 {
-		return false
+		return
 	}
 	slices.SortStableFunc(backlogs, compareAcceptance)
 	oldestAt := backlogs[0].GetAcceptanceTime(0)
 	partEnd := oldestAt.Add(now.Sub(oldestAt) / partDivisor)
+	startBalance, indexes := s.bucket.balance, make([]int, 0, len(backlogs))
 	secret, send := inspectPoll(backlogs, partEnd, now), func(lateBacklog) {}
 	switch {
 	case !s.bucket.reveal(&q.hasProgress, secret.hasProgress):
@@ -95,11 +96,11 @@ func (s *Scheduler) pollTogether(backlogs []lateBacklog, q *pollQuestions, now t
 	for _, b := range backlogs {
 		laterCount, pollAt := b.CountReleases()-b.dueCount, time.Time{}
 		if send(b); b.CountReleases() > laterCount {
-			pollAt, isAnyLate = now, true
+			pollAt = now
 		}
-		s.pollTimes[b.GetCollectionIndex()] = pollAt
+		s.pollTimes[b.GetCollectionIndex()], indexes = pollAt, append(indexes, b.GetCollectionIndex())
 	}
-	return isAnyLate
+	s.debts.noteSpending(&s.bucket, startBalance, indexes...)
 }
 
 func (s *Scheduler) sendCertifiedPrefix(b lateBacklog, q *pollQuestions) {

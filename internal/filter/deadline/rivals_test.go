@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
-	"pinegate.example/cordon/internal/require"
 )
 
 // newRivalsDriver returns a supplier's filter. Collection 0 is shared with the observer. The other
@@ -76,7 +75,7 @@ func TestLateReleaseDoesNotWaitForRivalsStall(t *testing.T) {
 }
 
 // Each of the rival's collections has too few slow blocks for a delay that covers them, but together they exceed the budget.
-func TestKnownBugRivalsRareSlowBlocksEmptyTheBucket(t *testing.T) {
+func TestRivalsRareSlowBlocksDelayNoOtherPartner(t *testing.T) {
 	d, random := newRivalsDriver(12), rand.New(rand.NewPCG(1, 1))
 	ages := d.runFor(5*time.Minute, func(index int) time.Duration {
 		if index > 0 && random.IntN(1000) == 0 {
@@ -84,9 +83,47 @@ func TestKnownBugRivalsRareSlowBlocksEmptyTheBucket(t *testing.T) {
 		}
 		return usualLatency
 	})
-	var violation error
 	if ages[0] > 4*usualLatency {
-		violation = fmt.Errorf("the observer's release waits for %v", ages[0])
+		t.Errorf("the observer's release waits for %v", ages[0])
 	}
-	require.ExpectFailure(t, violation, "the observer's release waits")
+}
+
+// Whatever the rival's delays are, it makes some of its blocks miss them. The last row's late releases are late in row 0 too.
+func TestRivalCannotEmptyTheBucketOfEitherRow(t *testing.T) {
+	for _, scenario := range []struct {
+		rivalCount      int
+		missProbability float64
+	}{{2, 0.5}, {12, 0.01}, {12, 0.3}, {60, 0.05}} {
+		t.Run(fmt.Sprintf("%+v", scenario), func(t *testing.T) {
+			inner, outer := newRivalsDriver(scenario.rivalCount), newRivalsDriver(scenario.rivalCount)
+			r := joinRows(outer, inner, 1)
+			r.intervals, r.windowSize = []time.Duration{time.Duration(scenario.rivalCount) * 10 * time.Millisecond}, 32
+			minBalance, maxAge := inner.bucket.capacity, time.Duration(0)
+			outer.onSend = func(index int, age time.Duration, _ bool) {
+				if minBalance = min(minBalance, inner.bucket.balance, outer.bucket.balance); index == 0 {
+					maxAge = max(maxAge, age)
+				}
+			}
+			r.runFor(2*time.Minute, func(index int, _ time.Duration) time.Duration {
+				if index > 0 && r.random.Float64() < scenario.missProbability {
+					return inner.GetDelay(index) + time.Duration(r.random.Int64N(int64(200*time.Millisecond)))
+				}
+				return usualLatency
+			})
+			if minBalance < inner.bucket.capacity/5 || maxAge > 4*usualLatency || maxAge == 0 {
+				t.Errorf("the balance falls to %.0f bits, and the observer's release waits for %v", minBalance, maxAge)
+			}
+		})
+	}
+}
+
+// The partner's debt is far below the balance until a stall of the machines takes most of that.
+func TestCommonSpendingLeavesEachPartnerItsPart(t *testing.T) {
+	bits, debts := newBucket(testBitsPerSecond), newDebtTable([][]ledger.CompanyID{{1}, {2}})
+	bits.balance = 900
+	debts.noteSpending(&bits, 1200, 0)
+	bits.balance = 90
+	if debts.noteSpending(&bits, 900, 0, 1); debts.getDebt(0) != 30 || debts.getDebt(1) != 0 {
+		t.Errorf("the debts are %v, expected 30 and 0", debts.debts)
+	}
 }

@@ -71,6 +71,8 @@ type modelRelease struct {
 	// The arrays are by row and filter.
 	acceptedAt, certifiedAt [2][2]float64
 	answeredAt              float64
+	// returnTimes is by the filter of row 1 and that of row 0, and includes the verification. It is drawn at random if it is zero.
+	returnTimes [2][2]float64
 }
 
 type modelShard struct {
@@ -88,12 +90,13 @@ type stallModel struct {
 	random     *rand.Rand
 	shards     [modelShardCount]modelShard
 	longStalls stallingMachine
+	partners   [][]ledger.CompanyID
 	// releases are those of shard 0, in the order of their deliveries.
 	releases []*modelRelease
 }
 
 func newStallModel(scenario stallScenario, seed uint64, duration float64) *stallModel {
-	m := &stallModel{stallScenario: scenario, random: rand.New(rand.NewPCG(seed, 1))}
+	m := &stallModel{stallScenario: scenario, random: rand.New(rand.NewPCG(seed, 1)), partners: listTestPartners(modelCollectionCount)}
 	for index := range m.shards {
 		s := &m.shards[index]
 		s.delivery = newStallingMachine(m.random, 400, 5, duration)
@@ -203,7 +206,7 @@ type modelFilter struct {
 	now, dueAt float64
 	// releases holds those whose blocks the filter has yet to accept, in that order.
 	releases []*modelRelease
-	backlogs [modelCollectionCount]modelBacklog
+	backlogs []modelBacklog
 }
 
 type modelBacklog struct {
@@ -238,7 +241,11 @@ func (b *modelBacklog) SendRelease(bool) *ledger.Statement {
 		return nil
 	}
 	for index, outer := range f.model.shards[0].filters[0] {
-		release.certifiedAt[0][index] = min(release.certifiedAt[0][index], f.model.receive(outer, f.now, 1))
+		certifiedAt := f.now + release.returnTimes[f.index][index]
+		if certifiedAt == f.now {
+			certifiedAt = f.model.receive(outer, f.now, 1)
+		}
+		release.certifiedAt[0][index] = min(release.certifiedAt[0][index], certifiedAt)
 	}
 	return nil
 }
@@ -289,9 +296,9 @@ func (m *stallModel) sortByAcceptance(row, index int) []*modelRelease {
 func (m *stallModel) runFirewall(balance, duration float64) (filters [2][2]*modelFilter) {
 	for machine := range 4 {
 		row, index := machine/2, machine%2
-		f := &modelFilter{Scheduler: newTestScheduler(row, modelCollectionCount), model: m, row: row, index: index, releases: m.sortByAcceptance(row, index), dueAt: neverMs}
-		for collectionIndex := range f.backlogs {
-			f.backlogs[collectionIndex] = modelBacklog{filter: f, index: collectionIndex}
+		f := &modelFilter{Scheduler: NewScheduler(row, 1, m.partners, BitsPerSecond), model: m, row: row, index: index, releases: m.sortByAcceptance(row, index), dueAt: neverMs}
+		for collectionIndex := range m.partners {
+			f.backlogs = append(f.backlogs, modelBacklog{filter: f, index: collectionIndex})
 		}
 		filters[row][index] = f
 	}
