@@ -31,9 +31,10 @@ type pendingRelease struct {
 	copies      []*releaseCopy
 	isVerifying bool
 	certified   *certifiedRelease
+	// certifiedAt omits the avoidable part of the wait for the last share.
 	certifiedAt time.Time
-	// verifyAt is the time until which a verification that needs a pairing may wait.
-	verifyAt time.Time
+	// In the last row, a verification that needs a pairing may wait from quorumAt until verifyAt.
+	quorumAt, verifyAt time.Time
 	// receivedBytes is the size of the largest body that arrived, which counts toward its sender's window.
 	receivedBytes int
 	// senderMask has a bit for each neighbor whose copy has arrived, needed or not.

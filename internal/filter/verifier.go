@@ -21,6 +21,8 @@ const (
 	maxShareWait        = 4 * time.Millisecond
 	minVerificationLead = 4 * time.Millisecond
 	minPairingInterval  = minVerificationLead / 2
+	// pairingDuration is about what a pairing takes.
+	pairingDuration = time.Millisecond
 )
 
 // verifier schedules the verification of all collections' releases. One batch runs at a time.
@@ -47,6 +49,8 @@ type verifier struct {
 type batchItem struct {
 	relay *releaseRelay
 	entry *pendingRelease
+	// avoidableTime is how much sooner the release would be certified if it had not waited for the last share.
+	avoidableTime time.Duration
 }
 
 func newVerifier(env node.Env, certifier certifier, inner []ledger.NodeID) *verifier {
@@ -67,7 +71,7 @@ func (v *verifier) noteCopy(relay *releaseRelay, entry *pendingRelease) {
 		// A quorum of shares includes an honest one, so its sequence number is correct.
 		if entry.verifyAt.IsZero() && v.certifier.isCombining {
 			latestAt := relay.findDeadline(copies[0].statement.Sequence).Add(-minVerificationLead)
-			entry.verifyAt = now.Add(min(max(latestAt.Sub(now), 0), maxShareWait))
+			entry.quorumAt, entry.verifyAt = now, now.Add(min(max(latestAt.Sub(now), 0), maxShareWait))
 		}
 		v.enqueueRelay(relay)
 		v.scheduleBatch(v.getWaitingTime(entry, copies, now))
@@ -90,6 +94,14 @@ func (v *verifier) getWaitingTime(entry *pendingRelease, copies []*releaseCopy, 
 		return 0
 	}
 	return max(remaining, 0)
+}
+
+func (v *verifier) measureAvoidableTime(entry *pendingRelease, copies []*releaseCopy) time.Duration {
+	waitedTime := min(v.env.Now().Sub(entry.quorumAt), entry.verifyAt.Sub(entry.quorumAt))
+	if v.certifier.hasEveryShare(copies) {
+		waitedTime -= pairingDuration
+	}
+	return max(waitedTime, 0)
 }
 
 func (v *verifier) scheduleBatch(delay time.Duration) {
@@ -170,7 +182,7 @@ func (v *verifier) startBatch() {
 		v.queue = slices.Delete(v.queue, 0, 1)
 		if entry, copies := v.findWork(relay, waitingTime == 0); entry != nil {
 			entry.isVerifying = true
-			items, quorums = append(items, batchItem{relay, entry}), append(quorums, copies)
+			items, quorums = append(items, batchItem{relay, entry, v.measureAvoidableTime(entry, copies)}), append(quorums, copies)
 			bodyBytes += len(copies[0].body)
 			v.queue = append(v.queue, relay)
 		}
@@ -200,7 +212,8 @@ func (v *verifier) finishBatch(items []batchItem, result batchResult) {
 	}
 	for index, item := range items {
 		item.entry.isVerifying, item.entry.certified = false, result.certified[index]
-		item.entry.certifiedAt = v.env.Now().Round(0)
+		// A shorter delay would shorten the wait, so the policy must not take that for a reason to keep a longer one.
+		item.entry.certifiedAt = v.env.Now().Add(-item.avoidableTime).Round(0)
 	}
 	for index, each := range v.neighbors {
 		if cause := result.faults[index]; cause != nil {
