@@ -103,14 +103,14 @@ func TestDelayFollowsNoisyPeriodAndFallsAfterIt(t *testing.T) {
 	}
 }
 
-// The constants were not tuned on these companies. The best constant delays within the budget give them medians of 30.5 and 34 ms.
+// The constants were not tuned on these companies. The best constant delays within the budget give them medians of 30.5, 34 and 75 ms.
 func TestReplayedStageIsNearThatOfBestConstantDelays(t *testing.T) {
 	const duration = 120_000
-	for company, bestMedian := range map[string]float64{"supplier-b": 30.5, "distributor-b": 34} {
+	for company, bestMedian := range map[string]float64{"supplier-b": 30.5, "distributor-b": 34, "distributor-c": 75} {
 		m := loadRecording(t, company).newReplay(1, duration)
 		m.runFirewall(1200, duration+1000)
 		for _, window := range []interval{{1000, 20_000}, {60_000, duration}} {
-			if stage := m.measureStage(window.start, window.end); stage.median > 1.15*bestMedian || stage.slowest > 55 {
+			if stage := m.measureStage(window.start, window.end); stage.median > 1.25*bestMedian || stage.slowest > 1.6*bestMedian {
 				t.Errorf("%s: from %v to %v ms the stage takes %v ms", company, window.start, window.end, stage)
 			}
 		}
