@@ -22,6 +22,12 @@ var levelDelays = func() (delays [maxLevel + 1]time.Duration) {
 	return delays
 }()
 
+// findLevel returns the lowest level with at least the given delay, or maxLevel.
+func findLevel(delay time.Duration) level {
+	index, _ := slices.BinarySearch(levelDelays[:maxLevel], delay)
+	return level(index)
+}
+
 // These constants affect only the latency, and never the limit. journal/release-delay.md has their measurements.
 const (
 	// A miss costs about baseMissBits, and missBitsPerOctave more for each doubling of the releases in its period.
@@ -29,6 +35,9 @@ const (
 	baseMissBits, missBitsPerOctave, missCountPower = 3.5, 1.4, 0.45
 	// A delay that equals a sample's longest age is assumed to miss with about nearMissProbability, and one with maxMarginFactor times that margin never.
 	nearMissProbability, maxMarginFactor = 0.5, 2
+
+	// Rounding postpones a deadline by up to Resolution. A miss is more probable after a short rounding, so this is less than the mean.
+	roundingSlack = Resolution / 3
 
 	// The price and the tail's power rise from an empty to a full bucket, with this power of the fill ratio. The prices are for tunedBitsPerSecond.
 	fillPower, tunedBitsPerSecond = 2.6, 5
@@ -90,7 +99,7 @@ func (m costModel) computeCosts(s sample, base time.Duration, seconds float64) (
 	median, longest, coveredCount, missBits := s.getMedian(), s.getLongest(), -1, s.missBits
 	cutoff := math.Pow(maxMarginFactor, -m.tailPower)
 	for candidate, delay := range levelDelays {
-		if delay < longest {
+		if delay := delay + roundingSlack; delay < longest {
 			if count, _ := slices.BinarySearch(s.ages, delay+1); count != coveredCount {
 				coveredCount, missBits = count, s.missBits*math.Pow(float64(len(s.ages)-count), missCountPower)
 			}

@@ -6,54 +6,74 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 )
 
-// debtTable holds each partner's debt: the part of the bits that the bucket lacks which was spent only on that partner's collections.
+// debtTable holds each partner's debt: the part of the bits that the bucket lacks which was spent on that partner's collections alone.
 //
-// The filter polls a collection only while the balance covers the debt of each of its members. One partner can therefore take half to
-// two thirds of the balance, and the rest remains for the collections without it. Debts are public.
+// The filter asks about a collection only while the balance covers the debts of its members. One partner therefore
+// cannot empty the bucket, and the rest remains for the collections without it. Debts are public.
 type debtTable struct {
-	// partnerIndexes is by collection, and indexes debts.
-	partnerIndexes [][]int
-	debts          []float64
+	// members has the indexes of each collection's partners.
+	members [][]int
+	// debts[a][b] was spent on collections that include both partners, so debts[a][a] is the debt of a.
+	// It is empty with a single partner, which has no rival.
+	debts [][]float64
 }
 
 func newDebtTable(partners [][]ledger.CompanyID) debtTable {
-	t, indexes := debtTable{partnerIndexes: make([][]int, len(partners))}, map[ledger.CompanyID]int{}
-	for collectionIndex, companies := range partners {
-		for _, company := range companies {
-			if _, found := indexes[company]; !found {
-				indexes[company] = len(indexes)
-			}
-			t.partnerIndexes[collectionIndex] = append(t.partnerIndexes[collectionIndex], indexes[company])
-		}
+	members, partnerCount := indexPartners(partners)
+	if partnerCount < 2 {
+		return debtTable{members: make([][]int, len(partners))}
 	}
-	t.debts = make([]float64, len(indexes))
+	t := debtTable{members: members}
+	for range partnerCount {
+		t.debts = append(t.debts, make([]float64, partnerCount))
+	}
 	return t
 }
 
-// getDebt returns the highest debt of the collection's members.
+// getDebt returns the highest debt of the collection's members. It omits the largest part that one non-member may have caused.
 func (t *debtTable) getDebt(collectionIndex int) (debt float64) {
-	for _, partner := range t.partnerIndexes[collectionIndex] {
-		debt = max(debt, t.debts[partner])
+	members := t.members[collectionIndex]
+	for _, member := range members {
+		row, omitted := t.debts[member], 0.0
+		for other := 0; row[member] > debt && other < len(row); other++ {
+			if row[other] > omitted && !slices.Contains(members, other) {
+				omitted = row[other]
+			}
+		}
+		debt = max(debt, row[member]-omitted)
 	}
 	return debt
 }
 
-// noteSpending takes what bits has paid since it had startBalance. That is a debt of each partner that belongs to all of the collections.
+// noteSpending takes what bits has paid since it had startBalance. That is a debt of the partners that belong to all of the collections.
 // The other debts shrink with the balance, so that only a partner's own collections can use up its part.
 func (t *debtTable) noteSpending(bits *bucket, startBalance float64, collectionIndexes ...int) {
-	for partner := 0; bits.balance < startBalance && partner < len(t.debts); partner++ {
-		isOutside := func(index int) bool { return !slices.Contains(t.partnerIndexes[index], partner) }
-		if len(collectionIndexes) == 0 || slices.ContainsFunc(collectionIndexes, isOutside) {
-			t.debts[partner] *= bits.balance / startBalance
-		} else {
-			t.debts[partner] += startBalance - bits.balance
+	if bits.balance >= startBalance {
+		return
+	}
+	factor := max(bits.balance/startBalance, 1e-9)
+	t.scaleDebts(factor)
+	if len(collectionIndexes) == 0 {
+		return
+	}
+	debtors := slices.DeleteFunc(slices.Clone(t.members[collectionIndexes[0]]), func(partner int) bool {
+		return slices.ContainsFunc(collectionIndexes[1:], func(index int) bool { return !slices.Contains(t.members[index], partner) })
+	})
+	for _, first := range debtors {
+		for _, second := range debtors {
+			t.debts[first][second] = t.debts[first][second]/factor + startBalance - bits.balance
 		}
 	}
 }
 
-// scaleDebts takes the factor by which a refill has reduced the bits that the bucket lacks.
+// scaleDebts takes a factor of at most 1.
 func (t *debtTable) scaleDebts(factor float64) {
 	for partner := 0; factor < 1 && partner < len(t.debts); partner++ {
-		t.debts[partner] *= factor
+		for other, debt := range t.debts[partner] {
+			// The processor is slow with subnormal numbers.
+			if t.debts[partner][other] = debt * factor; debt < 1e-30 {
+				t.debts[partner][other] = 0
+			}
+		}
 	}
 }

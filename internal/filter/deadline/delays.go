@@ -8,9 +8,14 @@ const (
 	// initialLevel is 4 ms, the delay of fast machines without a network. Each row further out has levelsPerRow more.
 	initialLevel, levelsPerRow = levelsPerOctave, 7
 
-	// The shards of a lagging company wait for each other's checkpoints, so their delays would justify each other. The delay of a
-	// collection that holds its window is therefore at most ceilingLevel (16 ms) from ceilingFill, and ceilingLevelsPerFill more below.
-	ceilingFill, ceilingLevel, ceilingLevelsPerFill = 0.7, 3 * levelsPerOctave, 20 * levelsPerOctave
+	// From ceilingFill, the filter polls rather than using a shared delay above ceilingLevel (256 ms), which a stall's backlog would
+	// otherwise cause. The ceiling is ceilingLevelsPerRow higher in each row further out, and rises by ceilingLevelsPerFill below.
+	ceilingFill, ceilingLevel, ceilingLevelsPerRow, ceilingLevelsPerFill = 0.5, 7 * levelsPerOctave, 2, 20 * levelsPerOctave
+	// The shards of a lagging company wait for each other's checkpoints, so their delays would justify each other.
+	// The ceiling of a collection that holds its window therefore falls further with the fill, by up to laggingLevels.
+	laggingLevels = 4 * levelsPerOctave
+	// An own delay falls only while the debt is at most this part of the balance, so that the debtor can pay for the misses that may follow.
+	maxLoweringDebtRatio = 0.75
 	// Below minAmpleBalance, a long delay falls in one step, which leaves bits for the polls.
 	minAmpleBalance = 6 * maxAnswerBits
 )
@@ -19,10 +24,11 @@ const (
 //
 // The shared delay covers the stalls of the machines, so that a collection with few blocks need not pay to learn about them.
 type delayTable struct {
-	estimator estimator
-	isLastRow bool
-	// ceiling limits the delay of a lagging collection.
-	shared, ceiling level
+	estimator     estimator
+	innerRowCount int
+	// fill is the bucket's fill ratio at the last review.
+	fill   float64
+	shared level
 	// own is by collection, and is 0 unless it exceeds shared. A review asks about it only if isReviewed.
 	own        []level
 	isReviewed []bool
@@ -34,16 +40,17 @@ type delayTable struct {
 
 func newDelayTable(innerRowCount int, groups []groupSet) delayTable {
 	return delayTable{
-		estimator: newEstimator(groups), isLastRow: innerRowCount == 0, ceiling: ceilingLevel, shared: level(initialLevel + levelsPerRow*innerRowCount),
+		estimator: newEstimator(groups), innerRowCount: innerRowCount, fill: 1, shared: level(initialLevel + levelsPerRow*innerRowCount),
 		own: make([]level, len(groups)), isReviewed: make([]bool, len(groups)), isLagging: make([]bool, len(groups)),
 		isSharedChanged: expectAnswer(false), isOwnChanged: expectAnswer(false), isOwnAdded: expectAnswer(false),
 	}
 }
 
 func (t *delayTable) getDelay(collectionIndex int) time.Duration {
-	current := max(t.shared, t.own[collectionIndex])
+	ceiling, shortage := level(ceilingLevel+ceilingLevelsPerRow*t.innerRowCount), level(ceilingLevelsPerFill*(ceilingFill-t.fill))
+	current := max(min(t.shared, ceiling+max(shortage, 0)), t.own[collectionIndex])
 	if t.isLagging[collectionIndex] {
-		current = min(current, t.ceiling)
+		current = min(current, ceiling+max(shortage, -laggingLevels))
 	}
 	return levelDelays[current]
 }
@@ -79,30 +86,52 @@ func revealLevel(bits *bucket, isChanged *predictor, current, secret level) leve
 // reviewLevels ends the estimator's period, and pays to make its choices public.
 func (t *delayTable) reviewLevels(bits *bucket, debts *debtTable, now time.Time) {
 	e, fill := &t.estimator, bits.balance/bits.capacity
-	t.ceiling = ceilingLevel + level(ceilingLevelsPerFill*max(ceilingFill-fill, 0))
+	t.fill = fill
 	e.endPeriod(t.shared, t.own, newCostModel(bits, 0), func(index int) costModel { return newCostModel(bits, debts.getDebt(index)) }, now)
-	lowersInSteps := t.isLastRow && bits.balance >= minAmpleBalance
+	lowersInSteps := t.innerRowCount == 0 && bits.balance >= minAmpleBalance
 	startBalance := bits.balance
 	if next := revealLevel(bits, &t.isSharedChanged, t.shared, e.chooseSharedLevel(t.shared, fill, lowersInSteps)); next != t.shared {
 		t.setSharedLevel(next)
 		debts.noteSpending(bits, startBalance)
 	}
-	for index, own := range t.own {
-		c, current, question := &e.collections[index], max(own, t.shared), &t.isOwnChanged
-		if t.isReviewed[index] && bits.balance >= debts.getDebt(index)/2 {
-			if own == 0 {
-				question = &t.isOwnAdded
-			}
-			startBalance := bits.balance
-			if next := revealLevel(bits, question, current, max(c.chooseLevel(current, fill, lowersInSteps), t.shared)); next != current {
-				c.noteChange(current, next)
-				debts.noteSpending(bits, startBalance, index)
-				if t.own[index] = next; next == t.shared {
-					t.own[index] = 0
-				}
-			}
+	for index := range t.own {
+		if t.isReviewed[index] {
+			t.reviewOwnLevel(index, bits, debts, lowersInSteps)
 		}
-		t.isReviewed[index], c.pendingAge = false, 0
+		t.isReviewed[index], e.collections[index].pendingAge = false, 0
+	}
+}
+
+func (t *delayTable) reviewOwnLevel(collectionIndex int, bits *bucket, debts *debtTable, lowersInSteps bool) {
+	debt, startBalance := debts.getDebt(collectionIndex), bits.balance
+	if debt > startBalance {
+		return
+	}
+	current, question := max(t.own[collectionIndex], t.shared), &t.isOwnChanged
+	if t.own[collectionIndex] == 0 {
+		question = &t.isOwnAdded
+	}
+	chosen := max(t.estimator.collections[collectionIndex].chooseLevel(current, t.fill, lowersInSteps), t.shared)
+	if debt > maxLoweringDebtRatio*startBalance {
+		chosen = max(chosen, current)
+	}
+	if next := revealLevel(bits, question, current, chosen); next != current {
+		t.setOwnLevel(collectionIndex, next)
+		debts.noteSpending(bits, startBalance, collectionIndex)
+	}
+}
+
+// raiseOwnLevel takes a public level.
+func (t *delayTable) raiseOwnLevel(collectionIndex int, next level) {
+	if next > max(t.own[collectionIndex], t.shared) {
+		t.setOwnLevel(collectionIndex, next)
+	}
+}
+
+func (t *delayTable) setOwnLevel(collectionIndex int, next level) {
+	t.estimator.collections[collectionIndex].noteChange(max(t.own[collectionIndex], t.shared), next)
+	if t.own[collectionIndex] = next; next == t.shared {
+		t.own[collectionIndex] = 0
 	}
 }
 

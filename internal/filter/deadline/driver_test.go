@@ -1,7 +1,6 @@
 package deadline
 
 import (
-	"slices"
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
@@ -153,10 +152,4 @@ func (d *driver) stallFor(duration time.Duration, stalledCount int, latency time
 		}
 		return latency
 	}
-}
-
-// findLevel returns the lowest level with at least the given delay, or maxLevel.
-func findLevel(delay time.Duration) level {
-	index, _ := slices.BinarySearch(levelDelays[:maxLevel], delay)
-	return level(index)
 }

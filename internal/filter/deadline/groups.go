@@ -18,18 +18,30 @@ const (
 	allGroups    groupSet = 1<<groupCount - 1
 )
 
-// assignGroups takes the other members of each collection.
-func assignGroups(partners [][]ledger.CompanyID) []groupSet {
-	sets, indexes := make([]groupSet, len(partners)), map[ledger.CompanyID]int{}
-	for index, companies := range partners {
-		if len(companies) == 0 {
-			sets[index] = privateGroup
-		}
+// indexPartners takes the other members of each collection, and numbers them from 0.
+func indexPartners(partners [][]ledger.CompanyID) (members [][]int, partnerCount int) {
+	members, indexes := make([][]int, len(partners)), map[ledger.CompanyID]int{}
+	for collectionIndex, companies := range partners {
 		for _, company := range companies {
 			if _, found := indexes[company]; !found {
 				indexes[company] = len(indexes)
 			}
-			sets[index] |= 1 << (indexes[company] % partnerGroupCount)
+			members[collectionIndex] = append(members[collectionIndex], indexes[company])
+		}
+	}
+	return members, len(indexes)
+}
+
+// assignGroups takes the other members of each collection.
+func assignGroups(partners [][]ledger.CompanyID) []groupSet {
+	members, _ := indexPartners(partners)
+	sets := make([]groupSet, len(members))
+	for collectionIndex, indexes := range members {
+		if len(indexes) == 0 {
+			sets[collectionIndex] = privateGroup
+		}
+		for _, index := range indexes {
+			sets[collectionIndex] |= 1 << (index % partnerGroupCount)
 		}
 	}
 	return sets

@@ -107,7 +107,7 @@ func (s *Scheduler) sendCertifiedPrefix(b lateBacklog, q *pollQuestions) {
 	question := &q.hasFirst
 	for range b.dueCount {
 		certification := b.GetCertification(0)
-		if s.bucket.balance < maxAnswerBits+1 || !s.bucket.reveal(question, !certification.At.IsZero()) {
+		if s.bucket.balance < max(maxAnswerBits+1, s.debts.getDebt(b.GetCollectionIndex())) || !s.bucket.reveal(question, !certification.At.IsZero()) {
 			return
 		}
 		// The outer side notices that the filter must request a body, so that too is paid for.

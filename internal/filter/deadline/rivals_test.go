@@ -2,6 +2,7 @@ package deadline
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -110,7 +111,7 @@ func TestRivalCannotEmptyTheBucketOfEitherRow(t *testing.T) {
 				}
 				return usualLatency
 			})
-			if minBalance < inner.bucket.capacity/5 || maxAge > 4*usualLatency || maxAge == 0 {
+			if t.Log(minBalance, maxAge); minBalance < inner.bucket.capacity/5 || maxAge > 4*usualLatency || maxAge == 0 {
 				t.Errorf("the balance falls to %.0f bits, and the observer's release waits for %v", minBalance, maxAge)
 			}
 		})
@@ -123,7 +124,32 @@ func TestCommonSpendingLeavesEachPartnerItsPart(t *testing.T) {
 	bits.balance = 900
 	debts.noteSpending(&bits, 1200, 0)
 	bits.balance = 90
-	if debts.noteSpending(&bits, 900, 0, 1); debts.getDebt(0) != 30 || debts.getDebt(1) != 0 {
+	if debts.noteSpending(&bits, 900, 0, 1); math.Round(debts.getDebt(0)) != 30 || debts.getDebt(1) != 0 {
 		t.Errorf("the debts are %v, expected 30 and 0", debts.debts)
+	}
+}
+
+// The observer belongs to the rival's slow collections too, and a release of its own collection is sometimes 60 ms late.
+func TestDebtHoldsOnlyDebtorsCollectionsAndOnlyForSeconds(t *testing.T) {
+	const observer, rival, lateLatency = 1, 2, 60 * time.Millisecond
+	for _, sharedCount := range []int{1, 3, 12} {
+		for _, slowProbability := range []float64{0.003, 0.01} {
+			d, random := newDriver(1+sharedCount), rand.New(rand.NewPCG(1, 1))
+			partners := append([][]ledger.CompanyID{{observer}}, slices.Repeat([][]ledger.CompanyID{{observer, rival}}, sharedCount)...)
+			d.Scheduler = NewScheduler(1, 1, partners, BitsPerSecond)
+			d.runFor(10*time.Second, useLatency(usualLatency))
+			ages := d.runFor(3*time.Minute, func(index int) time.Duration {
+				switch {
+				case index == 0 && random.IntN(3000) == 0:
+					return lateLatency
+				case index > 0 && random.Float64() < slowProbability:
+					return time.Duration(random.Int64N(int64(2 * time.Second)))
+				}
+				return usualLatency
+			})
+			if t.Log(ages[0], slices.Max(ages), d.bucket.balance); ages[0] > 2*lateLatency || slices.Max(ages) > 20*time.Second {
+				t.Errorf("%d collections with slow blocks at probability %v: the releases wait for %v", sharedCount, slowProbability, ages)
+			}
+		}
 	}
 }
