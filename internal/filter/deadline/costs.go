@@ -40,12 +40,14 @@ const (
 	roundingSlack = Resolution / 3
 
 	// The price and the tail's power rise from an empty to a full bucket, with this power of the fill ratio. The prices are for tunedBitsPerSecond.
-	fillPower, tunedBitsPerSecond = 2.6, 5
-	emptyPrice, fullPrice         = 0.7, 46
+	fillPower, tunedBitsPerSecond = 3.2, 5
+	emptyPrice, fullPrice         = 0.4, 55
 	emptyTailPower, fullTailPower = 2, 8
 
 	// A margin counts from minMargin plus minMarginRatio of the base. The wait beyond the median counts in units of that plus excessScale.
 	minMargin, minMarginRatio, excessScale = time.Millisecond, 0.25, 150 * time.Millisecond
+	// minExcessPrice lets a long delay fall within seconds at any balance.
+	minExcessPrice = 0.7
 )
 
 // sample describes the ages at which some releases were certified in one review period.
@@ -110,7 +112,7 @@ func (m costModel) computeCosts(s sample, base time.Duration, seconds float64) (
 		wait := max(delay, median)
 		margin := float64(wait-base+minMargin) + minMarginRatio*float64(base)
 		excess := float64(wait-median) / float64(median+excessScale)
-		costs[candidate] = missBits + seconds*s.share*m.price*(math.Log(margin)+excess)
+		costs[candidate] = missBits + seconds*s.share*(m.price*(math.Log(margin)+excess)+minExcessPrice*excess)
 	}
 	return costs
 }

@@ -12,7 +12,7 @@ const (
 	raiseRegret, lowerRegret = 20, 18
 	// One sample adds only a part of raiseRegret, so that a single stall, however long, raises no delay. A rise thus takes three samples,
 	// or two for an outlier and below minAmpleFill. A sample counts by drainWeight while a backlog shrinks.
-	maxSampleRatio, maxUrgentSampleRatio, minAmpleFill, drainWeight = 0.36, 0.85, 0.2, 0.4
+	maxSampleRatio, maxUrgentSampleRatio, minAmpleFill, drainWeight = 0.36, 0.85, 0.15, 0.4
 	// An empty bucket cannot pay for a fall that goes too far. The shortest delay that it chooses halves with each fillPerHalving.
 	minDelayWhenEmpty, fillPerHalving = 180 * time.Millisecond, 0.04
 	// regretTable.base follows a rising median with the time constant baseSeconds, divided by the fill ratio.

@@ -111,7 +111,7 @@ func TestRivalCannotEmptyTheBucketOfEitherRow(t *testing.T) {
 				}
 				return usualLatency
 			})
-			if t.Log(minBalance, maxAge); minBalance < inner.bucket.capacity/5 || maxAge > 4*usualLatency || maxAge == 0 {
+			if minBalance < inner.bucket.capacity/5 || maxAge > 4*usualLatency || maxAge == 0 {
 				t.Errorf("the balance falls to %.0f bits, and the observer's release waits for %v", minBalance, maxAge)
 			}
 		})
@@ -147,7 +147,7 @@ func TestDebtHoldsOnlyDebtorsCollectionsAndOnlyForSeconds(t *testing.T) {
 				}
 				return usualLatency
 			})
-			if t.Log(ages[0], slices.Max(ages), d.bucket.balance); ages[0] > 2*lateLatency || slices.Max(ages) > 20*time.Second {
+			if ages[0] > 2*lateLatency || slices.Max(ages) > 20*time.Second {
 				t.Errorf("%d collections with slow blocks at probability %v: the releases wait for %v", sharedCount, slowProbability, ages)
 			}
 		}
