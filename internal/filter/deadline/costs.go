@@ -36,13 +36,13 @@ const (
 	// A delay that equals a sample's longest age is assumed to miss with about nearMissProbability, and one with maxMarginFactor times that margin never.
 	nearMissProbability, maxMarginFactor = 0.5, 2
 
-	// Rounding postpones a deadline by up to Resolution. A miss is more probable after a short rounding, so this is less than the mean.
-	roundingSlack = Resolution / 3
+	// roundingSlack is the mean time by which rounding postpones a deadline.
+	roundingSlack = Resolution / 2
 
 	// The price and the tail's power rise from an empty to a full bucket, with this power of the fill ratio. The prices are for tunedBitsPerSecond.
 	fillPower, tunedBitsPerSecond = 3.2, 5
 	emptyPrice, fullPrice         = 0.4, 55
-	emptyTailPower, fullTailPower = 2, 8
+	emptyTailPower, fullTailPower = 3.2, 8
 
 	// A margin counts from minMargin plus minMarginRatio of the base. The wait beyond the median counts in units of that plus excessScale.
 	minMargin, minMarginRatio, excessScale = time.Millisecond, 0.25, 150 * time.Millisecond
@@ -101,12 +101,12 @@ func (m costModel) computeCosts(s sample, base time.Duration, seconds float64) (
 	median, longest, coveredCount, missBits := s.getMedian(), s.getLongest(), -1, s.missBits
 	cutoff := math.Pow(maxMarginFactor, -m.tailPower)
 	for candidate, delay := range levelDelays {
-		if delay := delay + roundingSlack; delay < longest {
+		if delay < longest {
 			if count, _ := slices.BinarySearch(s.ages, delay+1); count != coveredCount {
 				coveredCount, missBits = count, s.missBits*math.Pow(float64(len(s.ages)-count), missCountPower)
 			}
 		} else if missBits > 0 {
-			missBits = s.missBits * nearMissProbability * max(math.Pow(float64(longest-base)/float64(max(delay-base, 1)), m.tailPower)-cutoff, 0)
+			missBits = s.missBits * nearMissProbability * max(math.Pow(float64(longest-base)/float64(delay-base+roundingSlack), m.tailPower)-cutoff, 0)
 		}
 		// A release that is late waits for its certification in any case.
 		wait := max(delay, median)

@@ -6,6 +6,9 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 )
 
+// freeDebtBits is what a few misses cost. They hold no collection, even if the bucket is almost empty for other reasons.
+const freeDebtBits = 64
+
 // debtTable holds each partner's debt: the part of the bits that the bucket lacks which was spent on that partner's collections alone.
 //
 // The filter asks about a collection only while the balance covers the debts of its members. One partner therefore
@@ -30,7 +33,7 @@ func newDebtTable(partners [][]ledger.CompanyID) debtTable {
 	return t
 }
 
-// getDebt returns the highest debt of the collection's members. It omits the largest part that one non-member may have caused.
+// getDebt returns the highest debt of the collection's members beyond freeDebtBits. It omits the largest part that one non-member may have caused.
 func (t *debtTable) getDebt(collectionIndex int) (debt float64) {
 	members := t.members[collectionIndex]
 	for _, member := range members {
@@ -42,7 +45,7 @@ func (t *debtTable) getDebt(collectionIndex int) (debt float64) {
 		}
 		debt = max(debt, row[member]-omitted)
 	}
-	return debt
+	return max(debt-freeDebtBits, 0)
 }
 
 // noteSpending takes what bits has paid since it had startBalance. That is a debt of the partners that belong to all of the collections.

@@ -189,13 +189,14 @@ func (s sender) measureRate(warmUp time.Duration) (bitsPerSecond, totalBits floa
 		if elapsed == warmUp {
 			warmUpBits = totalBits
 		}
-		d.acceptBlocks(useLatency(s.maxLatency))
+		isPaused := elapsed%(activeDuration+s.pauseDuration) >= activeDuration
+		d.acceptBlocks(useLatency(map[bool]time.Duration{false: s.maxLatency}[isPaused]))
 		for _, due := range slices.SortedFunc(slices.Values(d.listDueBacklogs()), compareAcceptance) {
 			backlog, probability := due.(*testBacklog), s.missProbability
 			if !d.pollTimes[backlog.index].IsZero() {
 				probability = 0.5
 			}
-			if elapsed%(activeDuration+s.pauseDuration) >= activeDuration || !backlog.GetCertification(0).At.IsZero() {
+			if isPaused || !backlog.GetCertification(0).At.IsZero() {
 				probability = 0
 			}
 			isWithheld := random.Float64() < probability

@@ -124,7 +124,7 @@ func TestCommonSpendingLeavesEachPartnerItsPart(t *testing.T) {
 	bits.balance = 900
 	debts.noteSpending(&bits, 1200, 0)
 	bits.balance = 90
-	if debts.noteSpending(&bits, 900, 0, 1); math.Round(debts.getDebt(0)) != 30 || debts.getDebt(1) != 0 {
+	if debts.noteSpending(&bits, 900, 0, 1); math.Round(debts.debts[0][0]) != 30 || debts.debts[1][1] != 0 {
 		t.Errorf("the debts are %v, expected 30 and 0", debts.debts)
 	}
 }
