@@ -9,6 +9,7 @@ import (
 
 	"pinegate.example/cordon/internal/bench/workload"
 	"pinegate.example/cordon/internal/filter"
+	"pinegate.example/cordon/internal/filter/deadline"
 	"pinegate.example/cordon/internal/require"
 	"pinegate.example/cordon/internal/sim"
 	"pinegate.example/cordon/internal/sim/simnet"
@@ -115,18 +116,20 @@ func BenchmarkPolicies(b *testing.B) {
 	}
 }
 
+// The filters spend their budget, so a sender can use a part of it.
 func TestDeadlinesCutTimingChannel(t *testing.T) {
 	require.SkipIfShort(t)
 	t.Parallel()
 	setting := environment{[]string{"a"}, 8 * time.Millisecond}
-	for faultyRow, limit := range []float64{2, 5} {
+	const limit = deadline.BitsPerSecond / 2
+	for faultyRow, minUnprotectedRate := range []float64{6, 15} {
 		scenario := Scenario{TickPeriod: filter.TickPeriod, Policy: NextTick, FaultyRow: faultyRow, Delay: 40 * time.Millisecond, SymbolCount: 2}
 		before, _ := runPolicy(t, scenario, setting, 10*time.Second)
 		scenario.Policy = Budget
 		after, _ := runPolicy(t, scenario, setting, 10*time.Second)
-		if before.GetBitsPerSecond() < 3*limit || after.GetBitsPerSecond() > limit {
+		if before.GetBitsPerSecond() < minUnprotectedRate || after.GetBitsPerSecond() > limit {
 			t.Errorf("row %d: withheld copies carry %.1f bit/s without deadlines and %.1f with them, expected over %v and under %v",
-				faultyRow, before.GetBitsPerSecond(), after.GetBitsPerSecond(), 3*limit, limit)
+				faultyRow, before.GetBitsPerSecond(), after.GetBitsPerSecond(), minUnprotectedRate, limit)
 		}
 	}
 }
