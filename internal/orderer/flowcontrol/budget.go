@@ -193,8 +193,10 @@ func (b *Budget) sendRequest(c *company, recipients ...ledger.NodeID) {
 }
 
 func (b *Budget) sendMeasurement(recipients ...ledger.NodeID) {
-	own := b.getOrAddCompany(b.self.Cluster().Company)
-	b.sendInterval(own, &wire.BlockInterval{Step: uint32(b.sentMeasurement.step), IsMeasurement: true}, recipients)
+	// A company that is joining its only collection can be active before it is a member. The message then has no collection to name.
+	if own := b.getOrAddCompany(b.self.Cluster().Company); !own.activeAt.IsZero() {
+		b.sendInterval(own, &wire.BlockInterval{Step: uint32(b.sentMeasurement.step), IsMeasurement: true}, recipients)
+	}
 }
 
 func (b *Budget) sendInterval(c *company, interval *wire.BlockInterval, recipients []ledger.NodeID) {
