@@ -21,6 +21,8 @@ type Lanes interface {
 	RequestLaneStatus(shard int)
 	// RequestLaneFetch asks the cluster of shard to fetch and report batches of the block at height.
 	RequestLaneFetch(shard int, height uint64, digests []ledger.Hash)
+	// RequestLaneBacklog is RequestLaneFetch for a final block of a catch-up.
+	RequestLaneBacklog(shard int, height uint64, digests []ledger.Hash)
 	// CanLaneReport reports whether it is worth waiting for that cluster's reports for the block at height.
 	CanLaneReport(shard int, height uint64) bool
 	// NoteFetchedBatches takes batches of a recent block that neither a relay nor a lane has supplied.

@@ -41,6 +41,9 @@ type assemblyFetch struct {
 	isCertified bool
 	// hasAskedLane is by section.
 	hasAskedLane []bool
+	// isDelegated means that the lanes fetch their sections. delegatedAt has the time of the last request for each.
+	isDelegated bool
+	delegatedAt []time.Time
 	// hasTimedOut means that every batch that was missing at the last poll is requested. isUsed is a mark of scheduleAssemblyFetch.
 	hasTimedOut, isUsed bool
 }
@@ -129,6 +132,10 @@ func (r *Replica) fetchAssembly(a *assembly, isCertified bool, bodyTimeout, repo
 			if hasElapsed(min(bodyTimeout, fetchDelay)) {
 				r.askLane(a, section, missing)
 			}
+			if r.delegateSection(a, section, missing) {
+				a.hasTimedOut = false
+				continue
+			}
 			if r.Lanes.CanLaneReport(section, a.header.Height) {
 				timeout = reportTimeout
 			}
@@ -176,6 +183,8 @@ func (r *Replica) requestSection(a *assembly, section int, missing []ledger.Hash
 		HandleArrival: func(arrived []*ledger.Batch) {
 			if a.addBatches(arrived); isRecent {
 				r.Lanes.NoteFetchedBatches(arrived)
+			} else {
+				r.fetching.delegation.noteArrival(arrived, r.env.Now())
 			}
 			r.Advance()
 		},

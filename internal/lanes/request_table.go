@@ -7,8 +7,11 @@ import (
 	"pinegate.example/cordon/internal/ledger"
 )
 
-// MaxRequestLeadBlocks bounds how far above a follower's delivered height the block of a fetch request is.
-const MaxRequestLeadBlocks = 16
+// These bound how far above a follower's delivered height the block of a fetch request is, for a recent block and during a catch-up.
+const (
+	MaxRequestLeadBlocks = 16
+	MaxBacklogLeadBlocks = 256
+)
 
 // RequestTable has the batches that a follower's voters have asked it to fetch. The zero value is empty.
 type RequestTable struct {

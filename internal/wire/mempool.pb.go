@@ -889,12 +889,14 @@ func (*LaneMessage_FetchRequest) isLaneMessage_Body() {}
 
 func (*LaneMessage_UnreportedBatch) isLaneMessage_Body() {}
 
-// LaneFetchRequest names the batches of a recent block for which the sender lacks the reports of the receiver's cluster.
+// LaneFetchRequest names the batches of a block for which the sender lacks the reports of the receiver's cluster.
 type LaneFetchRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// Concatenated digests.
-	Digests       []byte `protobuf:"bytes,2,opt,name=digests,proto3" json:"digests,omitempty"`
+	Digests []byte `protobuf:"bytes,2,opt,name=digests,proto3" json:"digests,omitempty"`
+	// The block is final, and the sender is catching up. No relay has failed, and the cluster needs only one copy.
+	IsBacklog     bool `protobuf:"varint,3,opt,name=is_backlog,json=isBacklog,proto3" json:"is_backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -941,6 +943,13 @@ func (x *LaneFetchRequest) GetDigests() []byte {
 		return x.Digests
 	}
 	return nil
+}
+
+func (x *LaneFetchRequest) GetIsBacklog() bool {
+	if x != nil {
+		return x.IsBacklog
+	}
+	return false
 }
 
 // LaneReport states that the sender has synced batches of its shard, and has verified them unless it is exempt.
@@ -1136,10 +1145,12 @@ const file_cordon_v1_mempool_proto_rawDesc = "" +
 	"\fmissed_batch\x18\x04 \x01(\bH\x00R\vmissedBatch\x12B\n" +
 	"\rfetch_request\x18\x05 \x01(\v2\x1b.cordon.v1.LaneFetchRequestH\x00R\ffetchRequest\x12+\n" +
 	"\x10unreported_batch\x18\x06 \x01(\rH\x00R\x0funreportedBatchB\x06\n" +
-	"\x04body\"D\n" +
+	"\x04body\"c\n" +
 	"\x10LaneFetchRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
-	"\adigests\x18\x02 \x01(\fR\adigests\"\x83\x01\n" +
+	"\adigests\x18\x02 \x01(\fR\adigests\x12\x1d\n" +
+	"\n" +
+	"is_backlog\x18\x03 \x01(\bR\tisBacklog\"\x83\x01\n" +
 	"\n" +
 	"LaneReport\x12\x1c\n" +
 	"\tsummaries\x18\x01 \x03(\fR\tsummaries\x12'\n" +
