@@ -31,13 +31,16 @@ With factors of 5 and 1.4, an executor's stages were close to the real starved o
 | | Up to 375 ms | 220 | 2,755 / 4,781 |
 | | **Also the age of the unanswered block** | 127 | 2,490 / 4,619 |
 
+These rules raised the interval at once. The product uses the controller of the timers instead, which ignores a single stall, since a filter misses a deadline every few seconds without any fault.
+That raised the first case's firewall latency from 1,427 / 1,686 to 1,664 / 1,901. Without a kill, it lowered the private p99 from 171 to 167.
+
 Both executors were saturated before the kill, and neither case meets T6. With a starved sole filter, the private p99 was 502 and 636 ms in two configurations.
 
 Two of the maker's following orderers were stalled for 52% of the time, with two seeds:
 
 | Change | Before | After |
 |---|---|---|
-| The interval is held for a second: requests per second of a slow orderer | 211 to 334 | 58 to 94 |
+| The interval is held for a second, as the controller now does: requests per second of a slow orderer | 211 to 334 | 58 to 94 |
 | That, and a long delay counts by an eighth instead of a quarter: p99 of the pacing at the healthy orderer | 303; 493 | 188; 200 |
 
 The private p99 of that case stayed between 690 and 1,080 ms in every variant.

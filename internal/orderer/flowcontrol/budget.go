@@ -120,7 +120,7 @@ func (b *Budget) updateInterval() {
 	if activeCount == 0 {
 		limit = 0
 	}
-	b.controller.addSample(min(delay, limit), probePeriod+lateness)
+	b.controller.addSample(min(delay, limit), min(probePeriod+lateness, increasePeriod/2))
 	b.controller.step = min(b.controller.step, selectStep(limit))
 	if measured := b.controller.step; b.sentMeasurement.isOutdated(measured, now) {
 		b.sentMeasurement = sentRequest{measured, now}

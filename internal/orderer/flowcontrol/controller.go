@@ -10,8 +10,8 @@ const (
 	minInterval = MaxInterval >> (maxIntervalStep / 2)
 
 	// The interval rises after increasePeriod of samples above it, and falls by one step for each decreasePeriod in
-	// which most samples are far below it, or by two if all are. Each change costs a message to every member.
-	// A sample counts as at most half of increasePeriod, so one stall changes nothing.
+	// which most samples are far below it, or by two if all are. Each change costs many messages.
+	// A sample counts as at most half of increasePeriod, so one stall raises nothing.
 	increasePeriod, decreasePeriod = 200 * time.Millisecond, 500 * time.Millisecond
 )
 
@@ -44,11 +44,10 @@ type controller struct {
 
 // addSample takes the current delay, which has held for duration.
 func (c *controller) addSample(delay, duration time.Duration) {
-	sampled, duration := selectStep(delay), min(duration, increasePeriod/2)
 	if c.heldDuration += duration; delay > c.step.getInterval()/2 {
 		c.neededDuration += duration
 	}
-	switch {
+	switch sampled, duration := selectStep(delay), min(duration, increasePeriod/2); {
 	case sampled <= c.step:
 		c.excessDuration = 0
 	case c.excessDuration == 0:

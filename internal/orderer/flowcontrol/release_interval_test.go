@@ -104,7 +104,7 @@ func TestIntervalFollowsLateReleasesIfItSavesBlocks(t *testing.T) {
 			late.latency = maxUnloadedLatency
 			runReleaseLoads(b, 300*time.Millisecond, late, punctual)
 			late.requireRequest(t, selectStep(time.Duration(test.expectedMs+1)*time.Millisecond).getInterval())
-			runReleaseLoads(b, ratePeriod, late, punctual)
+			runReleaseLoads(b, 4*time.Second, late, punctual)
 			late.requireRequest(t, 0)
 		})
 	}
@@ -116,10 +116,22 @@ func TestMissingReleasesRaiseTheIntervalUntilExecutorsCountAsStopped(t *testing.
 	runReleaseLoads(b, time.Second, load)
 	load.requireRequest(t, 4*minInterval)
 	load.latency = time.Hour
-	runReleaseLoads(b, 1500*time.Millisecond, load)
+	runReleaseLoads(b, 2*time.Second, load)
 	load.requireRequest(t, 12*minInterval)
 	runReleaseLoads(b, 2*MaxInterval, load)
 	load.requireRequest(t, 0)
+}
+
+func TestOneStallOfTheReleasesCausesNoRequest(t *testing.T) {
+	b, env := newTestBudget()
+	load := newReleaseLoad(b, partnerCluster.Company, 10*time.Millisecond, 40*time.Millisecond)
+	runReleaseLoads(b, time.Second, load)
+	load.latency = time.Hour
+	runReleaseLoads(b, 200*time.Millisecond, load)
+	load.latency = 40 * time.Millisecond
+	if runReleaseLoads(b, time.Second, load); len(env.transcripts) > 0 {
+		t.Errorf("the orderer sent %v, expected nothing", env.transcripts)
+	}
 }
 
 // A voter of v0.4.0 would replace a leader that obeys the interval.

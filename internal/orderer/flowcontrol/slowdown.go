@@ -58,6 +58,8 @@ type Slowdown struct {
 	lag    lagMonitor
 	// progressAt is the time of the last release, or from which one has been owed.
 	progressAt time.Time
+	// releaseDelay is that of the last release.
+	releaseDelay time.Duration
 	// One message holds the slowdown and the collection's block interval.
 	requests, intervalRequests requestTable
 	toVoters, intervalToVoters sentRequest
@@ -88,10 +90,6 @@ func (w *Slowdown) AddBlock(height uint64, work time.Duration, hasRelease bool, 
 		w.progressAt = now
 	}
 	w.window.noteDelivered(height, float64(work), hasRelease, now)
-	// A backlog also delays the release that would show it.
-	if owed := w.window.owed; len(owed) > 0 && owed[0].getDelay(now) >= 2*maxPeriod && timing.GetRemaining(MaxInterval, w.progressAt, now) > 0 {
-		w.interval.raiseStep(owed[0].getDelay(now), now)
-	}
 	w.updateRequest(voters)
 }
 
@@ -99,7 +97,7 @@ func (w *Slowdown) AddBlock(height uint64, work time.Duration, hasRelease bool, 
 func (w *Slowdown) NoteAnswered(height uint64, voters []ledger.NodeID) (hasChanged bool) {
 	if now := w.budget.env.Now(); height > w.window.answeredHeight {
 		if last, found := w.window.noteAnswered(height, now); found {
-			w.interval.noteRelease(last.getDelay(now), now)
+			w.releaseDelay = last.getDelay(now)
 		}
 		w.progressAt = now
 		var lag time.Duration
@@ -121,6 +119,18 @@ func (w *Slowdown) FindOldestUnanswered() (deliveredAt time.Time, found bool) {
 
 // HasLateReleases reports whether this orderer requests a block interval for this collection's releases.
 func (w *Slowdown) HasLateReleases() bool { return w.intervalToVoters.step > 0 }
+
+// measureDelay includes the oldest owed block, since a backlog also delays the release that would show it.
+// It ends with the releases, so a cluster whose executors have stopped delays no other member for long.
+func (w *Slowdown) measureDelay(now time.Time) (delay time.Duration) {
+	if timing.GetRemaining(MaxInterval, w.window.releasedAt, now) > 0 {
+		delay = w.releaseDelay
+	}
+	if len(w.window.owed) > 0 && timing.GetRemaining(MaxInterval, w.progressAt, now) > 0 {
+		delay = max(delay, w.window.owed[0].getDelay(now))
+	}
+	return delay
+}
 
 // selectWindowStep returns zero for a backlog that honest origins can cause. Otherwise it returns the lowest step that
 // limits ordering to the executors' recent rate, divided by drainFactor.
@@ -152,7 +162,8 @@ func (w *Slowdown) updateRequest(voters []ledger.NodeID) (isSent bool) {
 	}
 	var interval step
 	if w.HasCollectionIntervals {
-		interval = w.interval.getStep(now)
+		w.interval.addSample(w.measureDelay(now), now)
+		interval = w.interval.controller.step
 	}
 	if !w.toVoters.isOutdated(own, now) && !w.intervalToVoters.isOutdated(interval, now) {
 		return false
