@@ -134,6 +134,17 @@ func TestOneStallOfTheReleasesCausesNoRequest(t *testing.T) {
 	}
 }
 
+// A new voter that lacked the request would blame the leader for obeying it.
+func TestNewVotersGetTheRunningRequestAtOnce(t *testing.T) {
+	b, env := newTestBudget()
+	load := newReleaseLoad(b, partnerCluster.Company, 10*time.Millisecond, 300*time.Millisecond)
+	runReleaseLoads(b, time.Second, load)
+	load.voters = b.parameters.ListOrderers(ledger.ClusterID{Company: 3})
+	if runReleaseLoads(b, 50*time.Millisecond, load); len(env.transcripts[load.voters[0]]) != 1 {
+		t.Errorf("a new voter got %v, expected one request", env.transcripts[load.voters[0]])
+	}
+}
+
 // A voter of v0.4.0 would replace a leader that obeys the interval.
 func TestEarlierFormatRequestsNoCollectionInterval(t *testing.T) {
 	b, _ := newTestBudget()

@@ -165,7 +165,8 @@ func (w *Slowdown) updateRequest(voters []ledger.NodeID) (isSent bool) {
 		w.interval.addSample(w.measureDelay(now), now)
 		interval = w.interval.controller.step
 	}
-	if !w.toVoters.isOutdated(own, now) && !w.intervalToVoters.isOutdated(interval, now) {
+	hasNewVoters := own+interval > 0 && !slices.Equal(voters, w.voters)
+	if !hasNewVoters && !w.toVoters.isOutdated(own, now) && !w.intervalToVoters.isOutdated(interval, now) {
 		return false
 	}
 	w.requests.addRequest(b.self, own, now)
