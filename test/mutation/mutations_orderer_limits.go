@@ -7,7 +7,7 @@ func init() {
 		{"Credits: a client's share of the waiting bytes", flowControl + "queue.go", "client.waitingBytes < maxWaitingBytes/(2*len(q.accounts))", "true"},
 		{"Credits: the limit of the waiting bytes", flowControl + "queue.go", "q.waitingBytes < 2*maxWaitingBytes && ", ""},
 		disable("Intervals: only one that saves blocks", flowControl+"release_interval.go", "selectStep(interval).getInterval() < minUsefulInterval"),
-		disable("Intervals: an unanswered block counts", flowControl+"slowdown.go", "len(w.window.owed) > 0 && timing.GetRemaining(MaxInterval, w.progressAt, now) > 0"),
+		disable("Intervals: an unanswered block counts", flowControl+"release_interval.go", "len(w.owed) > 0 && timing.GetRemaining(MaxInterval, progressAt, now) > 0"),
 		disable("Credits: an origin's guaranteed share", flowControl+"credits.go", "admitted < w.getGuaranteedCredits()"),
 		disable("Credits: a rising latency shrinks the window", flowControl+"window.go", "late.latency > baseLatency+TargetLatency/4"),
 		disable("Credits: room for a sudden latency", flowControl+"window.go", "latency <= timing.MaxUsualReleaseDelay && !wasSaturated"),

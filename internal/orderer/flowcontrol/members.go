@@ -51,7 +51,7 @@ func (s *Schedule) GetToleratedInterval() time.Duration {
 
 func (s *Schedule) findInterval(getStep func(*requestTable, time.Time) step) time.Duration {
 	now := s.budget.env.Now()
-	highest := getStep(&s.Slowdown.intervalRequests, now)
+	highest := getStep(&s.Slowdown.interval.requests, now)
 	for _, member := range s.members {
 		highest = max(highest, getStep(&member.received, now))
 	}

@@ -22,12 +22,12 @@ const (
 type releaseInterval struct {
 	controller controller
 	sampledAt  time.Time
+	// releaseDelay is that of the last release.
+	releaseDelay time.Duration
+	requests     requestTable
+	toVoters     sentRequest
 	// transactionCount is a decayed sum over all members. At a constant rate, it is that of ratePeriod.
 	transactionCount decayingValue
-}
-
-func newReleaseInterval() releaseInterval {
-	return releaseInterval{transactionCount: newDecayingSum(ratePeriod)}
 }
 
 // getDelay returns the part of the block's age that fewer blocks could save.
@@ -35,9 +35,19 @@ func (o owedBlock) getDelay(now time.Time) time.Duration {
 	return time.Duration(float64(max(now.Sub(o.deliveredAt)-maxUnloadedLatency, 0)) * float64(amortizingWork) / (float64(amortizingWork) + o.work))
 }
 
-// addSample takes the current delay. Beyond maxPeriod, most of it is stalls and deadlines, which fewer blocks do not shorten.
-func (r *releaseInterval) addSample(delay time.Duration, now time.Time) {
+// updateStep samples the delay of w, whose executors last made progress at progressAt. A delay counts for only MaxInterval,
+// so a cluster whose executors have stopped delays no other member for long.
+func (r *releaseInterval) updateStep(w *window, progressAt, now time.Time) step {
+	var delay time.Duration
+	if timing.GetRemaining(MaxInterval, w.releasedAt, now) > 0 {
+		delay = r.releaseDelay
+	}
+	// A backlog also delays the release that would show it.
+	if len(w.owed) > 0 && timing.GetRemaining(MaxInterval, progressAt, now) > 0 {
+		delay = max(delay, w.owed[0].getDelay(now))
+	}
 	minUsefulInterval := time.Duration(minMergedCount * float64(ratePeriod) / max(r.transactionCount.getValue(now), 1))
+	// Beyond maxPeriod, most of a delay is stalls and deadlines, which fewer blocks do not shorten.
 	interval := min(delay, maxPeriod+delay/4, max(minUsefulInterval*3/2, maxReleaseInterval))
 	if selectStep(interval).getInterval() < minUsefulInterval {
 		interval = 0
@@ -47,4 +57,5 @@ func (r *releaseInterval) addSample(delay time.Duration, now time.Time) {
 	}
 	r.controller.addSample(interval, now.Sub(r.sampledAt).Abs())
 	r.sampledAt = now
+	return r.controller.step
 }

@@ -50,7 +50,7 @@ func runReleaseLoads(b *Budget, duration time.Duration, loads ...*releaseLoad) {
 
 func (l *releaseLoad) requireRequest(t *testing.T, expected time.Duration) {
 	t.Helper()
-	if actual := l.Slowdown.intervalToVoters.step.getInterval(); actual != expected {
+	if actual := l.Slowdown.interval.toVoters.step.getInterval(); actual != expected {
 		t.Fatalf("collection %d requests %v, expected %v", l.Slowdown.collection, actual, expected)
 	}
 }

@@ -58,12 +58,10 @@ type Slowdown struct {
 	lag    lagMonitor
 	// progressAt is the time of the last release, or from which one has been owed.
 	progressAt time.Time
-	// releaseDelay is that of the last release.
-	releaseDelay time.Duration
-	// One message holds the slowdown and the collection's block interval.
-	requests, intervalRequests requestTable
-	toVoters, intervalToVoters sentRequest
-	interval                   releaseInterval
+	requests   requestTable
+	toVoters   sentRequest
+	// interval travels in the same message as the slowdown.
+	interval releaseInterval
 	// voters are the recipients of the last message.
 	voters []ledger.NodeID
 	// peakWork is the highest work of the recent proposals, and peakByteWork that of their bytes.
@@ -77,8 +75,8 @@ func newSlowdown(b *Budget, collection ledger.CollectionID) Slowdown {
 	peak := decayingValue{halfLife: 2 * MaxInterval}
 	return Slowdown{
 		budget: b, collection: collection, window: newWindow(float64(minLateBacklogWork) / windowsPerBacklog),
-		requests: requestTable{parameters: b.parameters}, intervalRequests: requestTable{parameters: b.parameters},
-		peakWork: peak, peakByteWork: peak, interval: newReleaseInterval(),
+		requests: requestTable{parameters: b.parameters}, peakWork: peak, peakByteWork: peak,
+		interval: releaseInterval{requests: requestTable{parameters: b.parameters}, transactionCount: newDecayingSum(ratePeriod)},
 	}
 }
 
@@ -97,7 +95,7 @@ func (w *Slowdown) AddBlock(height uint64, work time.Duration, hasRelease bool, 
 func (w *Slowdown) NoteAnswered(height uint64, voters []ledger.NodeID) (hasChanged bool) {
 	if now := w.budget.env.Now(); height > w.window.answeredHeight {
 		if last, found := w.window.noteAnswered(height, now); found {
-			w.releaseDelay = last.getDelay(now)
+			w.interval.releaseDelay = last.getDelay(now)
 		}
 		w.progressAt = now
 		var lag time.Duration
@@ -118,19 +116,7 @@ func (w *Slowdown) FindOldestUnanswered() (deliveredAt time.Time, found bool) {
 }
 
 // HasLateReleases reports whether this orderer requests a block interval for this collection's releases.
-func (w *Slowdown) HasLateReleases() bool { return w.intervalToVoters.step > 0 }
-
-// measureDelay includes the oldest owed block, since a backlog also delays the release that would show it.
-// It ends with the releases, so a cluster whose executors have stopped delays no other member for long.
-func (w *Slowdown) measureDelay(now time.Time) (delay time.Duration) {
-	if timing.GetRemaining(MaxInterval, w.window.releasedAt, now) > 0 {
-		delay = w.releaseDelay
-	}
-	if len(w.window.owed) > 0 && timing.GetRemaining(MaxInterval, w.progressAt, now) > 0 {
-		delay = max(delay, w.window.owed[0].getDelay(now))
-	}
-	return delay
-}
+func (w *Slowdown) HasLateReleases() bool { return w.interval.toVoters.step > 0 }
 
 // selectWindowStep returns zero for a backlog that honest origins can cause. Otherwise it returns the lowest step that
 // limits ordering to the executors' recent rate, divided by drainFactor.
@@ -162,16 +148,15 @@ func (w *Slowdown) updateRequest(voters []ledger.NodeID) (isSent bool) {
 	}
 	var interval step
 	if w.HasCollectionIntervals {
-		w.interval.addSample(w.measureDelay(now), now)
-		interval = w.interval.controller.step
+		interval = w.interval.updateStep(&w.window, w.progressAt, now)
 	}
 	hasNewVoters := own+interval > 0 && !slices.Equal(voters, w.voters)
-	if !hasNewVoters && !w.toVoters.isOutdated(own, now) && !w.intervalToVoters.isOutdated(interval, now) {
+	if !hasNewVoters && !w.toVoters.isOutdated(own, now) && !w.interval.toVoters.isOutdated(interval, now) {
 		return false
 	}
 	w.requests.addRequest(b.self, own, now)
-	w.intervalRequests.addRequest(b.self, interval, now)
-	w.toVoters, w.intervalToVoters, w.voters = sentRequest{own, now}, sentRequest{interval, now}, voters
+	w.interval.requests.addRequest(b.self, interval, now)
+	w.toVoters, w.interval.toVoters, w.voters = sentRequest{own, now}, sentRequest{interval, now}, voters
 	w.sendRequest(voters...)
 	return true
 }
@@ -184,7 +169,7 @@ func (w *Slowdown) getMaxStep() step {
 }
 
 func (w *Slowdown) sendRequest(recipients ...ledger.NodeID) {
-	body := &wire.Message_BudgetRequest{BudgetRequest: &wire.BudgetRequest{Step: uint32(w.toVoters.step), IntervalStep: uint32(w.intervalToVoters.step)}}
+	body := &wire.Message_BudgetRequest{BudgetRequest: &wire.BudgetRequest{Step: uint32(w.toVoters.step), IntervalStep: uint32(w.interval.toVoters.step)}}
 	w.budget.sendMessage(&wire.Message{Collection: uint64(w.collection), Body: body}, recipients)
 }
 
@@ -200,7 +185,7 @@ func (w *Slowdown) HandleRequest(from ledger.NodeID, request *wire.BudgetRequest
 		return ErrStepOfLaterFormat
 	}
 	w.requests.addRequest(from, step(request.GetStep()), w.budget.env.Now())
-	w.intervalRequests.addRequest(from, step(request.GetIntervalStep()), w.budget.env.Now())
+	w.interval.requests.addRequest(from, step(request.GetIntervalStep()), w.budget.env.Now())
 	return nil
 }
 
