@@ -99,6 +99,9 @@ Runs of 42 s without and with a reader alternated.
 | Scan | 39,900 to 46,500 | 149, 42, 41 | 119, 85, 88 |
 
 A mirror's count lacks its uncommitted batch. The first pair had a busy host. **The other two miss the aim, with ratios of 1.5 to 2.2.** The median rose as much as the p99, from 32 to between 56 and 69 ms.
+We suspect the filters' delay, which follows the slowest blocks, and the shared cores. No run has separated the two, and these runs precede the filters' current policy.
+
+On four cores of a busy machine with f=g=h=0, single runs of 20 s gave 31,800 records a second for a following PostgreSQL mirror, 51,800 for an export and 55,900 for a scan.
 
 ## Wrong guesses
 
