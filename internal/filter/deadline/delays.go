@@ -12,8 +12,10 @@ const (
 	// otherwise cause. The ceiling is ceilingLevelsPerRow higher in each row further out, and rises by ceilingLevelsPerFill below.
 	ceilingFill, ceilingLevel, ceilingLevelsPerRow, ceilingLevelsPerFill = 0.5, 7 * levelsPerOctave, 2, 20 * levelsPerOctave
 	// The shards of a lagging company wait for each other's checkpoints, so their delays would justify each other.
-	// The ceiling of a collection that holds its window therefore falls further with the fill, by up to laggingLevels.
-	laggingLevels = 4 * levelsPerOctave
+	// The ceiling of a collection that holds its window therefore falls further with the fill, by up to laggingLevels. It does not rise below
+	// ceilingFill: shards with equal delays stop missing, while the faster of unequal ones pays for polls. Below minLaggingFill there is none,
+	// since the executors themselves are then too slow for it.
+	laggingLevels, minLaggingFill = 4 * levelsPerOctave, 0.1
 	// An own delay falls only while the debt is at most this part of the balance, so that the debtor can pay for the misses that may follow.
 	maxLoweringDebtRatio = 0.75
 	// Below minAmpleBalance, a long delay falls in one step, which leaves bits for the polls.
@@ -49,8 +51,8 @@ func newDelayTable(innerRowCount int, groups []groupSet) delayTable {
 func (t *delayTable) getDelay(collectionIndex int) time.Duration {
 	ceiling, shortage := level(ceilingLevel+ceilingLevelsPerRow*t.innerRowCount), level(ceilingLevelsPerFill*(ceilingFill-t.fill))
 	current := max(min(t.shared, ceiling+max(shortage, 0)), t.own[collectionIndex])
-	if t.isLagging[collectionIndex] {
-		current = min(current, ceiling+max(shortage, -laggingLevels))
+	if t.isLagging[collectionIndex] && t.fill >= minLaggingFill {
+		current = min(current, ceiling+min(max(shortage, -laggingLevels), 0))
 	}
 	return levelDelays[current]
 }
