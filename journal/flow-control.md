@@ -85,3 +85,20 @@ Executors had up to 960 MiB, against 680. At 160,000 tx/s, `one-shard` had a p99
 - One client's endless calls at the step limit now queue 330 ms at the executors instead of 100. The pauses that prevented that took the filters' delay for execution time.
 - Against orderers of v0.4.0, an overloaded route used 91% of the executors instead of 93%, without the resumption. Growing by an eighth after the first rejection restored that.
 - Clients of v0.4.0 get no shares. Offered 60,000 tx/s on five busy cores, they completed 37,900 against 32,900 for the new SDK, in one checked run each.
+
+## A slowdown under an honest overload
+
+One shard on separate 2-core machines completed at most 70,000 to 76,000 tx/s. Offered 100,000, it completed 63,000 and 35,000 in two runs, with gaps of 2.7 and 1.6 s and a firewall latency of up to 1.9 s.
+The mildest slowdown delays the vote for a full block by 2 s, and the orderers sent 2 to 3 requests per second. The samples do not say of which kind.
+
+The window's model showed a way there. When the window shrinks to 0.8 s of work, the slowdown's limit fell to 2 s at once, although the origins had admitted more under the larger window.
+With a delay that rises above the executors' queue, 5 of 8 overloads requested a slowdown. The limit now waits until that work is answered, and none does (`TestHonestOverloadCausesNoSlowdown`).
+
+Such a delay also leaves the executors idle after each decrease. Three gentler rules did not change that reliably, so none is in the product. A cell is the mean share of the capacity over 40 s, at 1.33 and at 3 times the capacity:
+
+| The delay, as a multiple of the queue | 1.25 | 1.5 | 2 |
+|---|---|---|---|
+| The product | 88; 88 | 92; 89 | 88; 82 |
+| Decrease by a fifth, and repeat while the latency falls | 90; 86 | 94; 83 | 76; 72 |
+| That, with probes of a fifth while saturated | 94; 87 | 73; 83 | 81; 72 |
+| Restore the rate from before the decrease if it has fallen | 88; 88 | 89; 78 | 91; 73 |

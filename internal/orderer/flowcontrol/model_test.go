@@ -57,6 +57,8 @@ type modelCluster struct {
 	network *simnet.Network
 	random  *rand.Rand
 	origins []*modelOrigin
+	// slowdown is the first origin's. Its requests are only counted.
+	slowdown *Slowdown
 	// unsent waits in the client. executed blocks wait for their release.
 	unsent, unordered    []*modelSubmission
 	unexecuted, executed []*modelBlock
@@ -66,8 +68,8 @@ type modelCluster struct {
 
 // modelResult covers one call of runFor.
 type modelResult struct {
-	completedRate, rejectionCount int
-	latencies                     []time.Duration
+	completedRate, rejectionCount, slowedBlockCount int
+	latencies                                       []time.Duration
 	// maxQueue is the longest execution time of the unexecuted blocks.
 	maxQueue time.Duration
 }
@@ -91,6 +93,7 @@ func newModelCluster() *modelCluster {
 		queue := NewAdmissionQueue(fetchtest.AddNode(c.network, parameters, id).Env, parameters.OrdererCount(), func() bool { return false })
 		c.origins = append(c.origins, &modelOrigin{queue: queue, share: InitialCredits / 2})
 	}
+	c.slowdown = &NewBudget(c.origins[0].queue.env, parameters, ownCluster.Orderer(0)).NewSchedule(1, false).Slowdown
 	return c
 }
 
@@ -168,6 +171,9 @@ func (c *modelCluster) orderBlock(now time.Duration) {
 	transactionCount := modelCallCount * len(block.submissions)
 	block.remainingTime = time.Duration(transactionCount) * time.Second / time.Duration(c.capacity)
 	c.height, c.unexecuted = block.height, append(c.unexecuted, block)
+	if c.slowdown.AddBlock(block.height, time.Duration(transactionCount)*30*time.Microsecond, true, nil); c.slowdown.toVoters.step > 0 {
+		c.result.slowedBlockCount++
+	}
 	for _, origin := range c.origins {
 		origin.queue.NoteDelivered(block.height, credits)
 	}
@@ -194,6 +200,9 @@ func (c *modelCluster) releaseBlocks(now time.Duration) {
 		for _, s := range c.executed[0].submissions {
 			s.finish()
 			c.result.latencies = append(c.result.latencies, now-s.arrivedAt)
+		}
+		if c.slowdown.NoteAnswered(c.executed[0].height, nil); c.slowdown.toVoters.step > 0 {
+			c.result.slowedBlockCount++
 		}
 		for _, origin := range c.origins {
 			origin.queue.NoteAnswered(c.executed[0].height)

@@ -28,6 +28,8 @@ const (
 	// A header omits keys and free steps, so a block can take 16 times its declared work. minBacklogWork is then about
 	// 6 s on a quarter of a core. Executors that have missed TargetLatency may also be pausing for a snapshot, and get less.
 	minBacklogWork, minLateBacklogWork = 100 * time.Millisecond, 40 * time.Millisecond
+	// drainingMargin covers the work that is admitted, but not yet delivered, when a window shrinks.
+	drainingMargin = 1.25
 	// drainFactor makes ordering slower than execution, so that the backlog shrinks.
 	drainFactor = 2
 	// Executors that have released nothing for stallTimeout are stopped or wait, and so use no core.
@@ -56,6 +58,8 @@ type Slowdown struct {
 	// window counts the declared nanoseconds of all work that this cluster executes, whichever origin has admitted it.
 	window window
 	lag    lagMonitor
+	// drainingLimit covers the backlog at the window's last decrease. It is at most the limit before that.
+	drainingLimit float64
 	// progressAt is the time of the last release, or from which one has been owed.
 	progressAt time.Time
 	requests   requestTable
@@ -94,8 +98,12 @@ func (w *Slowdown) AddBlock(height uint64, work time.Duration, hasRelease bool, 
 // NoteAnswered takes the height of a verified release, and reports whether this orderer's request has changed.
 func (w *Slowdown) NoteAnswered(height uint64, voters []ledger.NodeID) (hasChanged bool) {
 	if now := w.budget.env.Now(); height > w.window.answeredHeight {
+		limit := w.getBacklogLimit(now)
 		if last, found := w.window.noteAnswered(height, now); found {
 			w.interval.releaseDelay = last.getDelay(now)
+		}
+		if w.window.decreasedAt.Equal(now) {
+			w.drainingLimit = min(limit, drainingMargin*w.window.getWork())
 		}
 		w.progressAt = now
 		var lag time.Duration
@@ -118,13 +126,22 @@ func (w *Slowdown) FindOldestUnanswered() (deliveredAt time.Time, found bool) {
 // HasLateReleases reports whether this orderer requests a block interval for this collection's releases.
 func (w *Slowdown) HasLateReleases() bool { return w.interval.toVoters.step > 0 }
 
+// getBacklogLimit follows a decrease of the window only once the work that the larger window has admitted is answered.
+func (w *Slowdown) getBacklogLimit(now time.Time) float64 {
+	limit := windowsPerBacklog * w.window.getSize(now)
+	if owed := w.window.owed; len(owed) > 0 && !owed[0].deliveredAt.After(w.window.decreasedAt) {
+		return max(limit, w.drainingLimit)
+	}
+	return limit
+}
+
 // selectWindowStep returns zero for a backlog that honest origins can cause. Otherwise it returns the lowest step that
 // limits ordering to the executors' recent rate, divided by drainFactor.
 func (w *Slowdown) selectWindowStep(now time.Time) step {
 	if len(w.window.owed) == 0 {
 		return 0
 	}
-	oldest, backlog, limit := w.window.owed[0], w.window.getWork(), windowsPerBacklog*w.window.getSize(now)
+	oldest, backlog, limit := w.window.owed[0], w.window.getWork(), w.getBacklogLimit(now)
 	if timing.GetRemaining(TargetLatency, oldest.deliveredAt, now) > 0 {
 		// The executors have probably executed the blocks before the oldest one that is owed a release.
 		backlog, limit = w.window.deliveredWork-oldest.deliveredWork+oldest.work, max(limit, float64(minBacklogWork))

@@ -128,3 +128,25 @@ func TestWindowOpensBehindALongDelay(t *testing.T) {
 		t.Errorf("after a minute: %v", result)
 	}
 }
+
+// The mildest slowdown allows 8,000 tx/s, and would leave these executors idle. The filters' delay rises above their queue, and falls slowly.
+func TestHonestOverloadCausesNoSlowdown(t *testing.T) {
+	const fallTime = 10 * time.Second
+	for _, capacity := range []int{10_000, 13_333, 16_000, 25_000} {
+		for _, delayPercent := range []time.Duration{0, 125, 200} {
+			c := newModelCluster()
+			c.runFor(20*time.Second, nil)
+			c.offeredRate, c.capacity = 2*c.offeredRate, capacity
+			result := c.runFor(20*time.Second, func(time.Duration) {
+				var queue time.Duration
+				for _, block := range c.unexecuted {
+					queue += block.remainingTime
+				}
+				c.releaseDelay = max(min(queue*delayPercent/100, c.releaseDelay+modelStep), c.releaseDelay-c.releaseDelay*modelStep/fallTime)
+			})
+			if result.slowedBlockCount > 0 {
+				t.Errorf("capacity %d, delayPercent %d: a slowdown was requested at %d blocks and releases; %v", capacity, delayPercent, result.slowedBlockCount, result)
+			}
+		}
+	}
+}
