@@ -22,6 +22,7 @@ func init() {
 		{"Lanes: no fetched batch in the own name", mempool + "lane_store.go", " && batch.Origin != s.Self", ""},
 		{"Cross certificate: is complete", mempool + "block_checker.go", "c.canCertify(received.BatchSummary) && c.isComplete(received, ancestors)", "c.canCertify(received.BatchSummary)"},
 		{"Cross certificate: a postponed batch is not verified", mempool + "block_checker.go", "c.isExempt(batch) && c.pool.findBody", "c.pool.findBody"},
+		{"Cross certificate: only its signers send it", mempool + "vote_collector.go", "c.isRemote(received.BatchSummary) && ", ""},
 		{"Cross certificate: a signer verifies", mempool + "cross_certificates.go", "batch.Origin == p.Self || p.isExempt(batch)", "true"},
 		{"Lanes: notices count per cluster", lanes + "router.go", "notifiers = &state.seatNotifiers", ""},
 		{"Lanes: a fetch needs f+1 requests", lanes + "request_table.go", " || bits.OnesCount32(others) != parameters.OrdererFaults", " || bits.OnesCount32(others) > 1"},

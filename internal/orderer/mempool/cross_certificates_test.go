@@ -1,6 +1,7 @@
 package mempool_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -20,7 +21,7 @@ func (v *testVoter) buildCrossBatch(verifier ledger.NodeID, isForged bool) *ledg
 		for range 8 {
 			v.batchCount++
 			envelope := &wire.Envelope{Collection: uint64(v.Collection.ID), Company: 1, Shard: uint32(v.remote.Shard), TransactionCount: 1, CrossShard: true}
-			fields.Submissions = append(fields.Submissions, ledgertest.BuildSubmission(v.Directory.Suite, envelope, v.batchCount, make([]byte, 400)))
+			fields.Submissions = append(fields.Submissions, ledgertest.BuildSubmission(v.Directory.Suite, envelope, v.batchCount, make([]byte, cmp.Or(v.ciphertextBytes, 400))))
 		}
 		if isForged {
 			fields.Submissions[0][len(fields.Submissions[0])-1] ^= 1
@@ -92,6 +93,32 @@ func TestFollowerVotesOnlyForValidCrossBatchAndKeepsNone(t *testing.T) {
 		// A follower that still held the batch would not vote again so soon.
 		if v.network.RunFor(20 * time.Millisecond); voteCount != step {
 			t.Errorf("%d votes after offer %d, expected %d", voteCount, step, step)
+		}
+	}
+}
+
+// The signers drop a cross-shard batch after their vote, so their quotas do not bound the certificates that a faulty origin obtains.
+func TestVoterKeepsNoForwardedCrossCertificate(t *testing.T) {
+	v := newTestVoter("maker")
+	batch := v.buildCrossBatch(v.Self, false)
+	v.receiveAvailability(t, v.Self.Cluster().Orderer(2), v.buildCertificate(batch, 0, v.listQuorum()...))
+	if v.receiveBatches(t, batch.Origin, wire.Fanout_FANOUT_TO_ALL, batch); v.HasOrderableBatch() {
+		t.Error("the voter has kept votes that their signers did not send")
+	}
+}
+
+// A faulty origin can give its own vote to all voters but the leader, which must then fetch and verify the body.
+func TestLeaderIsNotTimedOnLargeCertifiedCrossBatch(t *testing.T) {
+	for ciphertextBytes, expectedCount := range map[int]int{400: 1, 16 << 10: 0} {
+		v := newTestVoter("maker")
+		v.leader, v.ciphertextBytes = v.Self.Cluster().Orderer(2), ciphertextBytes
+		batch := v.buildCrossBatch(v.Self, false)
+		for _, signer := range v.listQuorum() {
+			v.receiveAvailability(t, signer, v.buildCertificate(batch, 0, signer))
+		}
+		v.receiveBatches(t, batch.Origin, wire.Fanout_FANOUT_TO_ALL, batch)
+		if v.network.RunFor(v.GetLeaderTimeout() * 3 / 2); v.timedCount != expectedCount {
+			t.Errorf("a batch of %d bytes was timed %d times, expected %d", batch.ByteCount, v.timedCount, expectedCount)
 		}
 	}
 }

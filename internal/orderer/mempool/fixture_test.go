@@ -45,6 +45,7 @@ type testVoter struct {
 	// remote is the company's other cluster.
 	remote                     ledger.ClusterID
 	batchCount, complaintCount uint64
+	timedCount                 int
 	// ciphertextBytes overrides the size of the submission in each batch.
 	ciphertextBytes int
 	readGate        mempool.ReadGate
@@ -210,7 +211,7 @@ func (v *testVoter) receiveBatches(t *testing.T, from ledger.NodeID, fanout wire
 	v.network.RunFor(v.network.MaxJobDelay)
 }
 
-func (v *testVoter) TimeBatch(ledger.NodeID, ledger.Hash, time.Duration) {}
+func (v *testVoter) TimeBatch(ledger.NodeID, ledger.Hash, time.Duration) { v.timedCount++ }
 func (v *testVoter) ReportSlowPeers(ledger.NodeID)                       {}
 func (v *testVoter) IsReportedSlow(ledger.NodeID) bool                   { return false }
 

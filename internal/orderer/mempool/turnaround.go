@@ -51,7 +51,7 @@ func (s *sampleSelector) selectAttempt(now time.Time) offerAttempt {
 
 // timeBatch runs when this voter has just sent the leader an orderable entry.
 func (p *pool) timeBatch(e *entry) {
-	if e.ByteCount <= maxTimedBatchBytes || e.certificate != nil {
+	if e.ByteCount <= maxTimedBatchBytes || e.body == nil && e.certificate != nil {
 		p.replica.TimeBatch(e.account.sender, e.Digest, p.log.GetBlockInterval()+p.lag.blockInterval)
 	}
 }

@@ -25,10 +25,10 @@ func newVoteCollector(m *member) *voteCollector {
 
 // addVotes merges verified votes that sender sent, and returns the batch's certificate if that is complete.
 //
-// A complete certificate is always accepted, since honest orderers' quotas bound those. A lone vote
+// A complete certificate of a remote section is always accepted, since honest orderers' quotas bound those. Any other vote
 // is accepted only from its signer, for twice as many batches as that one's shard pool can hold.
 func (c *voteCollector) addVotes(sender ledger.NodeID, received *certificate, ancestors chain) *certificate {
-	isComplete := c.isComplete(received, ancestors)
+	isComplete := c.isRemote(received.BatchSummary) && c.isComplete(received, ancestors)
 	hasRoom := c.voteCounts[voteAccount{sender, received.Origin}] < 2*originQuota.batchCount
 	held := c.certificateByHash[received.summaryHash]
 	for index, vote := range received.votes {
