@@ -9,6 +9,7 @@ import (
 	"pinegate.example/cordon/internal/contract"
 	"pinegate.example/cordon/internal/contract/evaluation"
 	"pinegate.example/cordon/internal/contract/script"
+	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/wire"
 )
 
@@ -41,7 +42,12 @@ func (r *resolver) sendWithDiscovery(encoding *contract.Transaction, snapshot *c
 		} else if err != nil {
 			return Result{Err: r.convertError(err)}
 		}
-		if result = r.sendEncoding(complete, use); result.Receipt != nil {
+		// A denied key may stem from a wrong hint, or from the records that an earlier attempt has left. The static
+		// encoding then gets that attempt's receipt, or a miss, after which the discovery assumes nothing.
+		if result = r.sendEncoding(complete, use); missCount == 0 && complete != encoding && hasUnknownReason(result.Err, ReasonUnauthorized) {
+			result = r.sendEncoding(encoding, use)
+		}
+		if result.Receipt != nil {
 			result.Receipt.MissCount = missCount
 		}
 		if unknown, isUnknown := errors.AsType[*UnknownError](result.Err); isUnknown {
@@ -77,16 +83,13 @@ func (r *resolver) discoverKeys(encoding *contract.Transaction, snapshot *contra
 	}
 	cache.PrefetchCalls(calls, isThorough)
 	var found evaluation.Discovery
-	for _, operation := range body.Operations {
-		if put := operation.GetPut(); put != nil {
-			cache.SetRecord("", script.Entry{Name: string(put.Key), Data: put.Value, Exists: true})
-		} else if deletion := operation.GetDelete(); deletion != nil {
-			cache.SetRecord("", script.Entry{Name: string(deletion.Key)})
-		}
+	appliedCount := 0
+	for index, operation := range body.Operations {
 		if operation.GetCall() != nil {
+			cache.ApplyOperations(body.Operations[appliedCount:index], target.getSupersetName)
 			calls[0].Position = reader.getNextPosition()
 			cache.DiscoverKeys(&found, calls[0], isThorough)
-			calls = calls[1:]
+			calls, appliedCount = calls[1:], index+1
 		}
 	}
 	switch isTooLarge := errors.Is(cache.Err, evaluation.ErrTooManyBytes); {
@@ -111,6 +114,14 @@ func (r *resolver) discoverKeys(encoding *contract.Transaction, snapshot *contra
 		complete.EstimatedSteps = found.StepCount
 	}
 	return complete, err
+}
+
+// getSupersetName returns a name that no query accepts if the collection with id has ceased to be a superset.
+func (c *collectionState) getSupersetName(id ledger.CollectionID) string {
+	if superset := c.findSuperset(id); superset != nil {
+		return superset.Name
+	}
+	return fmt.Sprintf("#%d", id)
 }
 
 func (c *collectionState) addDiscoveredKeys(encoding *contract.Transaction, keys []script.Key, options contract.DiscoveryOptions) (*contract.Transaction, error) {

@@ -26,7 +26,8 @@ The limit is two round trips, one read and one write, so half the rate of the sa
 6. It reads the farther members' records only if most of the nearest 16 runs lack theirs. That left 3.3 positions, of a possible 3 on two shards.
 
 The changes were timed only in those groups. On 16 cores of a quiet machine, in three alternating runs, allocations rose from 37-44 a second to 131-152 with the SDK and from 37-43 to 111-140 through the gateway. Commands stayed at 26-31.
-The new version's runs shared that machine with another deployment, and its SDK calls with fixed keys reached only 363-380 a second there, against 764-928. Whether that deployment was the cause is not established.
+The new version's runs shared that machine with another deployment, and its SDK calls with fixed keys reached only 363-380 a second there, against 764-928.
+That was no regression: alone on those cores, in four alternating runs of 1,600 calls, `BenchmarkContention/SDK/count` reached 536-771 (median 600) at 4721513c, and 591-691 (median 636) at 3a71b64c.
 
 **What stands in the way.** An allocation is still 2.5 times from the limit on those cores. It needs a query on each shard and a write on both, while the client spends about 12 ms, of which the runs take 3.
 A receipt needs a second round for its leaf. A command starts without hints. A new lot that precedes the others makes every concurrent order miss, which no spare key can prevent:
@@ -51,6 +52,10 @@ The client says in its list of keys that no attempt can succeed, and executors t
 - Executors could count the used keys themselves, but cannot tell that a key depends on the position.
 
 Discovery had also run every call at position 0, so a key that changes at a deadline in positions was never found.
+
+A model that had not written this found no way to a refusal beside an applied attempt. It tried retries from another client, delayed attempts, an upgrade that moves the home shard, and a pruned refusal.
+It did find [refusals of calls that fit](bugs/misread-evidence/discovery-refuses-valid-call.md), and [a retry that stayed unknown](bugs/retry-identity/retry-discovers-denied-key.md).
+Prefetches had also stopped at 4 MiB, so a call on 1,000 records of 8 KiB took 489 queries. Their limit now grows by twice the bytes that the calls have used, and that call takes 50.
 
 ## Uploads
 

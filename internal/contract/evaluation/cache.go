@@ -3,6 +3,7 @@ package evaluation
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -12,10 +13,12 @@ import (
 )
 
 const (
-	// maxCachedBytes bounds what one discovery reads. It leaves room for scans beyond the records of the transaction.
+	// maxCachedBytes bounds what one discovery reads, apart from its prefetches. It leaves room for scans beyond the records of the transaction.
 	maxCachedBytes = 4 * contract.MaxLoadedBytes
 	// A request has up to maxGetKeys. A collection gets several at once while the mean record has at most maxSmallRecordBytes.
 	maxGetKeys, maxConcurrentRequests, maxSmallRecordBytes = 256, 4, 4 << 10
+
+	noByteLimit = math.MaxInt
 )
 
 // ErrTooManyBytes is a value of Cache.Err.
@@ -40,6 +43,8 @@ type Cache struct {
 	source      script.RecordReader
 	entries     map[recordID]script.Entry
 	cachedBytes int
+	// prefetchedBytes is the part of cachedBytes that no call had asked for. usedBytes counts the records that actual runs have loaded.
+	prefetchedBytes, usedBytes int
 	// isPositioned holds the collections of which the source has answered a get.
 	isPositioned map[string]bool
 	pages        script.PageCache
@@ -61,14 +66,18 @@ func (c *Cache) findRecord(key script.Key) (_ Record, isCached bool) {
 }
 
 // addEntries keeps the entries that it has.
-func (c *Cache) addEntries(collection string, entries []script.Entry, err error) {
+func (c *Cache) addEntries(collection string, entries []script.Entry, err error, isPrefetch bool) {
+	bytesBefore := c.cachedBytes
 	for _, entry := range entries {
 		if _, isCached := c.entries[recordID{collection, entry.Name}]; !isCached {
 			c.SetRecord(collection, entry)
 			c.cachedBytes += len(entry.Name) + len(entry.Data)
 		}
 	}
-	if c.Err = cmp.Or(c.Err, err); c.Err == nil && c.cachedBytes > maxCachedBytes {
+	if isPrefetch {
+		c.prefetchedBytes += c.cachedBytes - bytesBefore
+	}
+	if c.Err = cmp.Or(c.Err, err); c.Err == nil && c.cachedBytes-c.prefetchedBytes > maxCachedBytes {
 		c.Err = ErrTooManyBytes
 	}
 }
@@ -82,6 +91,7 @@ type fetch struct {
 }
 
 // fetchRecords reads those of keys that are not cached, until the cache has maxBytes.
+// Unless that is noByteLimit, it is a prefetch, which cannot cause ErrTooManyBytes.
 func (c *Cache) fetchRecords(keys []script.Key, maxBytes int) {
 	namesByCollection := map[string][]string{}
 	for _, key := range mergeKeys(keys) {
@@ -111,7 +121,7 @@ func (c *Cache) fetchRecords(keys []script.Key, maxBytes int) {
 		}
 		requests.Wait()
 		for _, f := range fetches {
-			c.addEntries(f.collection, f.entries, f.err)
+			c.addEntries(f.collection, f.entries, f.err, maxBytes != noByteLimit)
 		}
 	}
 }
@@ -122,7 +132,7 @@ func (c *Cache) GetRecords(collection string, names []string) ([]script.Entry, e
 	for index, name := range names {
 		keys[index] = script.Key{Collection: collection, Name: name}
 	}
-	c.fetchRecords(keys, maxCachedBytes)
+	c.fetchRecords(keys, noByteLimit)
 	for index, name := range names {
 		entries[index] = c.entries[recordID{collection, name}]
 	}
@@ -133,14 +143,19 @@ func (c *Cache) GetRecords(collection string, names []string) ([]script.Entry, e
 func (c *Cache) ScanRecords(collection, prefix string, limit int) (entries []script.Entry, err error) {
 	if c.Err == nil {
 		entries, err = c.source.ScanRecords(collection, prefix, max(limit, min(limit*c.WideningFactor, ledger.MaxKeysPerTransaction/4)))
-		c.addEntries(collection, entries, err)
+		c.addEntries(collection, entries, err, false)
 	}
 	return entries, c.Err
 }
 
 // LoadRecords returns the records of keys. That of a message is absent.
 func (c *Cache) LoadRecords(keys []script.Key) []Record {
-	c.fetchRecords(keys, maxCachedBytes)
+	c.fetchRecords(keys, noByteLimit)
+	return c.listCachedRecords(keys)
+}
+
+// listCachedRecords returns an absent record for a key that is not cached.
+func (c *Cache) listCachedRecords(keys []script.Key) []Record {
 	records := make([]Record, len(keys))
 	for index, key := range keys {
 		if records[index].Key = key; key.Channel == "" {

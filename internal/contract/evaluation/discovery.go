@@ -75,12 +75,12 @@ func (r *runner) addRunKeys(spares *spareList, run speculativeRun) {
 	}
 }
 
-// prefetchListedKeys runs the discovery function of call, if it has one, and reads the records of its keys.
+// prefetchListedKeys runs the discovery function of call, if it has one, and reads as many records of its keys as a transaction can load.
 func (c *Cache) prefetchListedKeys(program *script.Program, call script.Call) (keys []script.Key, failure *script.Error) {
 	if program.HasDiscovery(call.Function) {
 		if _, failure = program.DeclareKeys(&call, &script.Budget{Steps: script.MaxSteps}); failure == nil && call.HasPrefixes {
 			keys, failure = program.DiscoverKeys(&call, c)
-			c.LoadRecords(keys)
+			c.fetchRecords(keys, contract.MaxLoadedBytes)
 		}
 	}
 	return keys, failure
@@ -104,7 +104,8 @@ func (c *Cache) DiscoverKeys(found *Discovery, planned PlannedCall, mustRun bool
 	}
 	r := c.newPlannedRunner(planned, static)
 	r.hint = planned.hint
-	listedRecords := c.LoadRecords(listed)
+	c.fetchRecords(listed, contract.MaxLoadedBytes)
+	listedRecords := c.listCachedRecords(listed)
 	call.Lookahead = &script.SetLookahead{}
 	result := r.runCall(call)
 	found.UsedKeys, found.StepCount = append(found.UsedKeys, result.DiscoveredKeys...), found.StepCount+result.StepCount

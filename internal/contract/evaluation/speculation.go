@@ -20,7 +20,7 @@ const (
 	maxTransactionPasses = 6
 	// A prefetch looks ahead by prefetchFactor times the uses of discovered keys so far, and minPrefetchUses more.
 	prefetchFactor, minPrefetchUses = 16, 256
-	// maxSpeculatedBytes is the size of a cache from which nothing more is read speculatively.
+	// maxSpeculatedBytes is the size of a cache from which nothing more is read speculatively, beyond twice the records that the calls have used.
 	maxSpeculatedBytes = contract.MaxLoadedBytes / 4
 	maxLookaheadSteps  = 250_000
 )
@@ -42,7 +42,7 @@ type prefetcher struct {
 
 // prefetchRecords may read only some of keys.
 func (c *Cache) prefetchRecords(keys []script.Key) {
-	c.fetchRecords(keys[:min(len(keys), ledger.MaxKeysPerTransaction)], maxSpeculatedBytes)
+	c.fetchRecords(keys[:min(len(keys), ledger.MaxKeysPerTransaction)], min(maxSpeculatedBytes+2*c.usedBytes, maxCachedBytes/2))
 }
 
 // PrefetchCalls reads the static records of a transaction's calls, together with the first ones that they probably discover.
@@ -107,6 +107,7 @@ func (r *runner) loadRecord(key script.Key, prefixIndex int) Record {
 		record = r.cache.LoadRecords([]script.Key{key})[0]
 	}
 	r.samples[sampleID{prefixIndex, script.IsSetPageKey(key.Name)}] = record
+	r.cache.usedBytes += len(record.Data)
 	return record
 }
 
