@@ -153,6 +153,18 @@ The same model read these later changes.
 Two scenarios had failed for rare seeds: `TestExecution06AlteredStateIsRejected` (2 of 2,000 at 515b5fd7) and `TestStarvedVoterEndsNoTermAndLeadsNone` (1 of 1,000).
 They pass 10,000 and 5,000 runs now. In the first, a transfer could finish without asking the faulty peer, and it now asks all peers. The second has since taken the SDK's retries. Neither cause was bisected.
 
+## Faster discovery
+
+A model that wrote none of these changes read their diffs. None hid a regression.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestKeysAreDiscoveredWithoutADiscoveryFunction` | A key from the position is no longer `unknown` | It follows the new rule, which `TestUndiscoverableKeysAreAFinalRefusal` asserts. But it was the only test of the limit of 32 attempts. **Restored** as `TestCallThatMissesInEveryAttemptIsUnknown` |
+| The evaluation's "also needs a time" | It applies to a profile with prefixes. A full profile gets the exact block time | Stricter |
+| The simulator's pool contract and its model | They also keep a sorted set in a library | Stricter. The set has no pages |
+| `submitConcurrently` | It delegates to `submitRounds` | The same 16 clients, 4 calls and 1.2 attempts |
+| `TestSixteenClientsReceiveAndAllocate` | One early lot in 128 calls, instead of evenly spread expiries | **Looser** than its unpublished first version, which exceeded 1.2 attempts in one of 12 runs. The known issues state that limit. The tests of allocations alone are unchanged |
+
 ## Not reviewed
 
 The rewritten tests of the timing channel's model, of transfers between closed collections, and of encrypted updates. The narrower mutation of contract queries was not run.
