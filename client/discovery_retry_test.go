@@ -67,7 +67,7 @@ func runLedgers(t *testing.T, caseCount int, test func(t *testing.T, l *simulate
 }
 
 func TestRetryWithTooManyKeysReturnsTheAppliedReceipt(t *testing.T) {
-	runLedgers(t, ledgerShardCount, func(t *testing.T, l *simulatedLedger, keyShard int) {
+	runLedgers(t, ledgerShardCount, func(_ *testing.T, l *simulatedLedger, keyShard int) {
 		c, call := l.installSpreader(0, 3), newStockCall("spread", nil)
 		call.IdempotencyKey = findKeyOnShard("key", keyShard)
 		applied := l.requireApplied(c, call)
@@ -167,7 +167,7 @@ func TestDiscoveryFollowsEveryEarlierOperation(t *testing.T) {
 }
 
 func TestRetryReturnsItsReceiptAlthoughTheNextKeyIsDenied(t *testing.T) {
-	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
+	runLedger(t, ledger.CurrentFormat, func(_ *testing.T, l *simulatedLedger) {
 		l.requireApplied(l.installSpreader(0, 0), newStockCall("queue", []string{"own", "partner's"}))
 		limited := l.openProfile(provision.ClientSpec{Name: "limited", Readable: []string{"a:"}, Writable: []string{"a:queue/", "a:taken/own"}})
 		call := newStockCall("take", nil)
@@ -178,7 +178,7 @@ func TestRetryReturnsItsReceiptAlthoughTheNextKeyIsDenied(t *testing.T) {
 }
 
 func TestOutdatedHintCausesNoDenial(t *testing.T) {
-	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
+	runLedger(t, ledger.CurrentFormat, func(_ *testing.T, l *simulatedLedger) {
 		c := l.installSpreader(0, 0)
 		l.requireApplied(c, newStockCall("queue", []string{"a1", "b", "c1"}))
 		limited := l.openProfile(provision.ClientSpec{Name: "limited", Readable: []string{"a:"}, Writable: []string{"a:queue/", "a:taken/a", "a:taken/c"}})
@@ -203,7 +203,7 @@ func (l *simulatedLedger) fillRecords(c *Client, recordCount, valueBytes int) (l
 
 func TestLargeListedRecordsCauseNoRefusal(t *testing.T) {
 	require.SkipIfShort(t)
-	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
+	runLedger(t, ledger.CurrentFormat, func(_ *testing.T, l *simulatedLedger) {
 		const recordCount = 259 // Together they exceed what a discovery may read.
 		c := l.installSpreader(0, 0)
 		l.fillRecords(c, recordCount, ledger.MaxValueBytes)
