@@ -119,14 +119,15 @@ func (e *Exchange) findSibling(id ledger.NodeID) *sibling {
 }
 
 // PushValues sends outgoing, which is indexed by shard, for a block whose shard section is executed.
-// Unless isAwaited, the values wait briefly for other messages.
+// Unless isAwaited, the values wait briefly for other messages. A sibling that has stored the block gets none.
 func (e *Exchange) PushValues(b *plan.Block, outgoing [][]byte, isAwaited bool) {
 	for shard, executors := range e.executors {
 		if b.Targets.HasShard(shard) {
 			values := &wire.SliceValues{Height: b.Header.Height, Values: outgoing[shard], Replanned: b.Cross.IsReplanned}
 			e.pushed = append(e.pushed, pushedValues{shard, values})
 			receivers := slices.DeleteFunc(slices.Clone(executors), func(id ledger.NodeID) bool {
-				return e.siblings[shard][id.Index()].lag.addValues(values.Height, len(values.Values), e.env.Now())
+				s := &e.siblings[shard][id.Index()]
+				return s.lag.addValues(values.Height, len(values.Values), e.env.Now()) || s.executedHeight >= values.Height
 			})
 			if isAwaited {
 				e.sendValues(values, receivers...)

@@ -57,3 +57,26 @@ func pushValues(e *Exchange, byteCount int, isAwaited bool) {
 	b.Header.Height = 1
 	e.PushValues(b, [][]byte{1: make([]byte, byteCount)}, isAwaited)
 }
+
+func TestSiblingThatHasStoredTheBlockGetsNoValues(t *testing.T) {
+	parameters, own, sibling := ledger.Parameters{ShardCount: 2}, ledger.ClusterID{Company: 1}, ledger.ClusterID{Company: 1, Shard: 1}.Executor(0)
+	for name, each := range map[string]struct {
+		storedHeight  uint64
+		hasRestarted  bool
+		expectedCount int
+	}{"behind": {0, false, 1}, "ahead": {1, false, 0}, "restarted": {1, true, 1}} {
+		network, source, sentCount := simnet.New(1, parameters), &simnet.Script{}, 0
+		network.AddHost(own.Executor(0), source.Build)
+		network.AddHost(sibling, (&simnet.Script{}).Build)
+		network.RunFor(time.Second)
+		network.OnSend = func(*simnet.Host, ledger.NodeID, *wire.Message) { sentCount++ }
+		e := New(source.Env, parameters, &ledger.Collection{ID: 1}, own, nil, peers.NewThrottle(source.Env), NewSender(source.Env, 2), 0)
+		e.HandleValues(sibling, &wire.SliceValues{Height: 2, ExecutedHeight: each.storedHeight})
+		if each.hasRestarted {
+			e.HandleRequest(sibling, &wire.SliceRequest{Height: 1, ProbeNumber: 1})
+		}
+		if pushValues(e, 1, true); sentCount != each.expectedCount {
+			t.Errorf("%s: the sibling gets %d messages, expected %d", name, sentCount, each.expectedCount)
+		}
+	}
+}

@@ -67,6 +67,9 @@ func (e *Exchange) HandleRequest(from ledger.NodeID, request *wire.SliceRequest)
 		e.env.ReportMisbehavior(from, err)
 		return
 	}
+	if request.Height <= sender.executedHeight {
+		sender.executedHeight = 0 // It has lost blocks in a restart, and needs their values again.
+	}
 	sender.lag.noteRequest(request.Height, e.env.Now())
 	queue := &sender.requests
 	isRepetition := func(queued queuedRequest) bool {
