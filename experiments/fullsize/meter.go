@@ -45,13 +45,13 @@ func newMeter(w *sim.World, nodes []*sim.Node, detailPattern *regexp.Regexp) *me
 	m := &meter{world: w, nodes: nodes, detailPattern: detailPattern}
 	w.SendObservers = append(w.SendObservers, func(from, _ ledger.NodeID, message *wire.Message) {
 		if sample := m.samples[from]; sample != nil {
-			sample.messageCounts[reflect.TypeOf(message.Body)]++
+			sample.messageCounts[getMessageType(message)]++
 		}
 	})
 	w.Network.OnWrite = func(from, to *simnet.Host, encodedMessages [][]byte) {
 		var last wire.Message
 		if sample := m.samples[from.GetID()]; sample != nil && last.UnmarshalVTUnsafe(encodedMessages[len(encodedMessages)-1]) == nil {
-			sample.writeCounts[describeLink(from.GetID(), to.GetID())+"/"+formatMessageType(reflect.TypeOf(last.Body))]++
+			sample.writeCounts[describeLink(from.GetID(), to.GetID())+"/"+formatMessageType(getMessageType(&last))]++
 		}
 	}
 	w.Network.OnLatency = func(host *simnet.Host, stage node.Stage, latency time.Duration) {
@@ -62,8 +62,16 @@ func newMeter(w *sim.World, nodes []*sim.Node, detailPattern *regexp.Regexp) *me
 	return m
 }
 
+func getMessageType(message *wire.Message) reflect.Type {
+	if body := message.GetExecutor().GetBody(); body != nil {
+		return reflect.TypeOf(body)
+	}
+	return reflect.TypeOf(message.Body)
+}
+
 func formatMessageType(body reflect.Type) string {
-	return strings.TrimPrefix(body.Elem().Name(), "Message_")
+	_, name, _ := strings.Cut(body.Elem().Name(), "_")
+	return name
 }
 
 func describeLink(from, to ledger.NodeID) string {
