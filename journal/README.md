@@ -69,6 +69,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [Fewer writes between executors](deferred-values.md)
 - [Sessions that are derived before a block needs them](announced-sessions.md)
 - [A starved node that every quorum needs: its own work](queued-blocks.md)
+- [Priority, leaders and idle shards: three bounds on the latency at the peak](awaited-work.md)
 - [Waits inside the firewall](small-blocks.md)
 - [Deferring the blocks that no local client awaits](deferred-blocks.md)
 - [An orderer's socket writes at the peak](orderer-writes.md)
