@@ -190,3 +190,26 @@ func TestLaggingShardGetsExpiredStagedValues(t *testing.T) {
 		t.Errorf("shard 1 has copied %d bytes, expected the staged value", len(actual))
 	}
 }
+
+func TestLimitOfStagedValuesAppliesToEachShardFromFormat5(t *testing.T) {
+	require.SkipIfShort(t)
+	for format, expectedCount := range map[ledger.Format]int{ledger.Format4: 16, ledger.Format5: 20} {
+		w := newWorld(t, newFixtureInFormat(format, fastcrypto.NewSuite(), 2, 1<<30, 0), 1, maker)
+		var forms []*contract.Transaction
+		for range 20 {
+			var puts []*wire.Operation
+			for index := range 4 {
+				puts = append(puts, newPut(formatKeyOnShard(w, index%2, index), make([]byte, ledger.MaxValueBytes)))
+			}
+			staged := w.private.newTransaction(puts...).StageForRules(format.GetRules(), 2)
+			w.commitBlock(w.private, w.private.sealTransactions(staged.BuildStagedValues(2)...)...)
+			forms = append(forms, staged)
+		}
+		results := slices.DeleteFunc(w.executeBlock(w.private, w.private.sealTransactions(forms...)...), func(result *wire.Result) bool {
+			return result.Verdict != wire.Verdict_VERDICT_APPLIED
+		})
+		if len(results) != expectedCount {
+			t.Errorf("format %d has applied %d transactions of 1 MiB, expected %d", format, len(results), expectedCount)
+		}
+	}
+}

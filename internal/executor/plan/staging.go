@@ -9,6 +9,7 @@ import (
 )
 
 // maxSectionStagedBytes bounds the staged values that the transactions of a cross section load and write.
+// With Rules.CountsPerShard it applies to each shard.
 const maxSectionStagedBytes = 16 << 20
 
 // StagedPart is one shard's values of a staged transaction.
@@ -42,7 +43,7 @@ func (t *Transaction) countStagedBytes() (byteCount int) {
 
 // admitStagedParts lists the parts of the staged transactions, and rejects those that exceed maxSectionStagedBytes.
 func (s *Section) admitStagedParts(shardCount int) {
-	remainingBytes := maxSectionStagedBytes
+	admittedBytes := make(ledger.SectionSizes, shardCount+1)
 	for index := range s.Transactions {
 		t := &s.Transactions[index]
 		if !t.IsAdmitted() || t.Body.Staging == nil {
@@ -55,8 +56,12 @@ func (s *Section) admitStagedParts(shardCount int) {
 		for _, part := range t.Body.ListStagedParts(shardCount) {
 			t.StagedParts = append(t.StagedParts, StagedPart{StagedPart: part})
 		}
-		if byteCount := t.countStagedBytes(); byteCount <= remainingBytes {
-			remainingBytes, s.EncodedBytes = remainingBytes-byteCount, s.EncodedBytes+byteCount
+		stagedBytes := slices.Clone(admittedBytes)
+		for _, part := range t.StagedParts {
+			stagedBytes[part.Shard] += uint64(part.ByteCount)
+		}
+		if stagedBytes.CountLimited(s.rules) <= maxSectionStagedBytes {
+			admittedBytes, s.EncodedBytes = stagedBytes, s.EncodedBytes+t.countStagedBytes()
 		} else {
 			t.StagedParts, t.Rejection = nil, wire.Reason_REASON_VALUES_NOT_STAGED
 		}
