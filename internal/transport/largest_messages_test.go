@@ -63,6 +63,9 @@ func buildAnchor(signaturesPerEpoch int) *wire.Anchor {
 func listLargestBetweenOrderers() []proto.Message {
 	blocks := buildLargestBlocks(ledger.MaxBlockBytes)
 	full, digests := blocks[len(blocks)-1], make([]byte, ledger.MaxBatchesPerBlock*digestBytes)
+	// A voter of a shared collection can hold the bodies of every shard.
+	blocks[len(blocks)-1] = proto.CloneOf(full)
+	blocks[len(blocks)-1].Batches = splitBytes(ledger.MaxTotalBlockBytes, ledger.MaxBatchesPerBlock)
 	report := &wire.Report{Term: 1, NotarizedTerm: 1, NotarizedHeight: 1, Signature: buildSignatures(1)[0]}
 	// A summary is no larger than its batch.
 	vote := &wire.AvailabilityVote{Height: 1, SummaryHashes: make([]byte, 32*digestBytes), Signature: report.Signature}
