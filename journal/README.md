@@ -8,7 +8,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [Ordering digests](availability.md)
 - [Lanes for shared collections](lanes.md)
 - [Slow relays, and the messages of lanes](lane-relays.md)
-- [Limits that did not grow with the shards](shard-scaling.md)
+- [Limits that did not grow with the shards](limits-per-shard.md)
 - [Leader change](leader-change.md)
 - [Leaders and relays by measured speed](leader-speed.md)
 - [Orderers that lack CPU time](slow-orderers.md)

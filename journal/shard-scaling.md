@@ -1,31 +1,49 @@
-# Limits that did not grow with the shards
+# What limits eight shards
 
-**Problem.** One company with eight shards completed four times the rate of one shard, and one shared collection had a calculated limit of 200,000 tx/s.
+**Problem.** Eight shards should complete five times the rate of one. We blamed the cross section, which every shard decrypts whole, and planned that an envelope names its shards.
 
-## What did not scale
+## What a shard pays for the cross section
 
-| Part | With eight shards at 325,000 tx/s, by calculation | Change in format 5 |
-|---|---|---|
-| A block had at most 4 MiB, and did not wait from 2 MiB | 146 MB/s need 35 to 70 blocks a second, each with a fixed cost at 88 nodes | The limits count the largest shard section and the cross section. A block has at most 16 MiB |
-| The checkpoint window was 64 MiB of all sections | It held 0.45 s of load, against 2.4 s with one shard, and executors synced nine times a second | The same count. No filter holds more than with one shard |
-| The seat verified every cross-shard signature | 16,000 a second, beside its own shard | [The origin's cluster certifies the batch](../docs/internals/batches.md#cross-shard-batches) |
+`experiments/shardcost/run.py` ran `one-company` at 3,000 tx/s per shard on 32 cores, once for each row. A cell is the percentage of a core that one cluster's nodes use together.
 
-In the simulator, a backlog of 128 MiB on four shards, with 80 ms between the voters, drained in 1.1 s instead of 4.2.
+| Shards | Blocks/s | Voting orderers | Other orderers | Filters | Executors |
+|---|---|---|---|---|---|
+| 1 | 174 | 210 | | 129 | 114 |
+| 4 | 144 | 258 | 151 | 117 | 140 |
+| 8 | 59 | 169 | 87 | 59 | 84 |
+| 8, without cross-shard transactions | 83 | 169 | 85 | 58 | 66 |
 
-## The seat
+Profiles of eight shards at 8,000 tx/s on four cores, with about 125 transactions per block and shard, divide that cost. The cross section added 17% to the executors' time.
+Half of that was system calls for the exchange of values, in which an executor writes to up to 21 others. The other half was mostly opening and planning. The filters and
+the orderers did not change beyond the noise.
 
-On a 32-core virtual machine, `one-company` with eight shards completed 68,000 tx/s, of which 3,400 were cross-shard. A follower then used 0.15 cores, a voter 0.31 and the leader 0.40.
-Client signatures were 40% of each. Two runs on five cores then offered only cross-shard transfers, 5,000 a second, to eight shards:
+**Naming shards in the envelope was not built.**
 
-| Milliseconds of CPU time per second | Voters verify | The origin's cluster certifies |
-|---|---|---|
-| The four voters | 143 to 167 | 76 to 101 |
-| The mean follower | 32 | 39 |
+- It would save at most three quarters of the second half, or 6% of an executor. The exchange remains, since a busy block has a transaction for nearly every pair of shards.
+- A slice is transitive: a shard executes another shard's transaction if that may write a key which its own then reads. A shard that skipped such transactions would need
+  one exchange for each link of the chain, so a hot record would cost round trips. Named shards can therefore skip only [whole blocks](empty-blocks.md).
+- Orderers and filters would learn the shards of every transaction.
 
-The seat's excess over a follower fell from 24 to 10 µs for each cross-shard transaction. Most of the rest is the delivery of the cross section to 28 followers. Every executor still decrypts and plans it, for about 12 µs each.
+## On separate machines
 
-| Option | Why not |
-|---|---|
-| f peers of the origin send the voters unsigned notices | One verification less, but 28 further messages at each voter for each block. A vote already goes to the leader |
-| A voter sends the cross section to one follower of each cluster, which passes it on | A quarter of the seat's bytes, but a further hop for every block, and the repair of faulty relays |
-| The same certificates in a shared collection | No member relies on another's check, so each member's lane would have to receive the batch first. That adds a hop and the [reports' cost](lane-relays.md#options-that-were-not-built), and the cross-shard target of 6,000 tx/s holds without it. At that rate, 14 µs each are 0.08 cores of a voter |
+**Question.** One machine cannot saturate eight shards. With two cores per node, which role limits their rate, and does a longer packing interval raise it?
+
+**Method.** `one-company` with 20 million records, in steps of 6 s, with one node per virtual machine and non-adjacent tiers cut. Filters have one core and other nodes two. Four 8-core
+generators served eight shards, and one served one shard. A round trip took at least 3 ms. Other tenants took a median of 0.2 cores from an orderer, and up to 1.2.
+Every history passed with `--allow-dropped`. For eight shards, a cell is from two of the generators: twice their summed rate in thousands, and the worse local p50 / p99 in ms.
+
+| Offered, thousands of tx/s | 130 | 170 | 200 | 230 | 260 | 300 |
+|---|---|---|---|---|---|---|
+| Packing for up to 16 ms | 126; 251 / 455 | 166; 301 / 575 | 198; 307 / 462 | 208; 420 / 4,300 | 175 | 167 |
+| For a quarter of the latency, up to 32 ms | 128; 160 / 348 | 167; 194 / 318 | 199; 217 / 419 | 228; 234 / 372 | 229 | 207 |
+
+One shard completed 55,000 to 57,000 of 58,000 tx/s in three runs. Its highest rate with a p99 of 250 was none, 36,000 and 24,000. In the first run other tenants took half of
+its orderers' cores, and eight shards were also slower in the step at which nothing is packed. The rows therefore overstate the gain.
+**The target is missed:** eight shards met the p99 only at 60,000 tx/s, the step below 130,000, and completed four times the rate of one shard.
+
+- **The slowest executors set the limit,** not the voting cluster as before. Every shard waits for the values of the slowest, while the median executor uses under one core.
+- **More shards mean less packing.** An identity's calls are divided among the routes, so at 200,000 tx/s its gap on each is 20 ms. The limit of the packing interval is now 32 ms. It stays at
+  most a sixth of the latency, and five gaps, so that one shard at 160,000 tx/s waits no longer than before. These final limits have not been measured.
+- **Saturation doubled the block rate,** from 35 to 74 per second. The pacer's model saw fewer transactions, the idle orderers notarized faster, and the firewall latency of 200 ms scaled to about its threshold.
+  That probably explains the lower rates beyond the maximum. **It is not fixed.** A floor of a fifth of the unscaled firewall latency was dropped, because it also takes deadlines and network delay for
+  queueing (`TestOnlyLastingQueueingLengthensTheInterval`). The model's block cost should instead grow with the shards that exchange values.
