@@ -124,7 +124,7 @@ func (a logAdapter) IsAwaited(height uint64) bool {
 		slices.ContainsFunc(block.RemoteDigests, func(digests []byte) bool { return len(digests) > 0 })
 }
 
-func (a logAdapter) GetBlockInterval() time.Duration { return a.log.schedule.GetInterval() }
+func (a logAdapter) GetBlockInterval() time.Duration { return a.log.schedule.GetMaxInterval() }
 
 func (a logAdapter) GetBudgetInterval() time.Duration {
 	return a.log.schedule.GetToleratedInterval()

@@ -25,7 +25,7 @@ func (l *collectionLog) buildConsensusConfig() consensus.Config {
 		GetTimeoutExtension: l.schedule.GetTimeoutExtension, IsFormerMember: l.isExcludedPeer, SharesDependent: l.sharesDependent,
 		GetPeakLateness: l.schedule.GetPeakLateness,
 		GetBlockInterval: func() time.Duration {
-			return max(l.schedule.GetInterval(), l.schedule.GetToleratedInterval())
+			return max(l.schedule.GetMaxInterval(), l.schedule.GetToleratedInterval())
 		},
 		Speeds: l.prober.Table, Fetcher: l.fetcher, Bodies: l.bodies, Lanes: l.mempool,
 	}

@@ -22,6 +22,8 @@ const (
 	turnTransactionCount = 16
 	// lanePeriod is the period of a saturated shared collection with lanes. A shorter one costs every orderer more messages than it saves time.
 	lanePeriod = 48 * time.Millisecond
+	// A block that is unanswered for minBacklogAge shows a backlog, since no usual release delay is that long.
+	minBacklogAge = timing.MaxUsualReleaseDelay
 	// budgetCheckPeriod bounds how long a leader keeps obeying an interval that has been withdrawn.
 	budgetCheckPeriod = 250 * time.Millisecond
 )
@@ -92,6 +94,20 @@ func (s *Schedule) GetInterval() time.Duration {
 	return interval
 }
 
+// hasShardBacklog reports whether a private collection with several shards has a block that is unanswered for over minAge.
+func (s *Schedule) hasShardBacklog(minAge time.Duration) bool {
+	owed := s.Slowdown.window.owed
+	return !s.isShared && s.budget.parameters.ShardCount > 1 && len(owed) > 0 && s.budget.env.Now().Sub(owed[0].deliveredAt) > minAge
+}
+
+// GetMaxInterval is GetInterval, but includes what an honest leader may wait during a backlog.
+func (s *Schedule) GetMaxInterval() time.Duration {
+	if s.hasShardBacklog(minBacklogAge - maxPeriod) {
+		return maxPeriod
+	}
+	return s.GetInterval()
+}
+
 // GetBatchInterval returns the time between an origin's batches for one section.
 func (s *Schedule) GetBatchInterval() time.Duration {
 	if period := s.clock.period; period > 0 && s.UsesLanes {
@@ -144,6 +160,11 @@ func (s *Schedule) GetProposalDelay(transactionCount int) time.Duration {
 	delay, maxDelay := timing.GetRemaining(s.GetInterval(), s.proposedAt, now), timing.GetRemaining(saturatedInterval, s.proposedAt, now)
 	if s.isInPhase() {
 		period := s.selectPeriod()
+		// Every block makes each shard wait for the slowest one. Over several periods, the shards' loads and stalls differ less.
+		if s.hasShardBacklog(minBacklogAge) {
+			dueAt := getNextInPhase(s.proposedAt.Add(maxPeriod-period), s.arrivals.findBestPhase(period), period)
+			return timing.GetRemaining(dueAt.Sub(s.proposedAt), s.proposedAt, now)
+		}
 		if delay = getDelayInPhase(s.proposedAt, s.arrivals.findBestPhase(period), period, now); period <= saturatedInterval || s.UsesLanes {
 			maxDelay = delay
 		}

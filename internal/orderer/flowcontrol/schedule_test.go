@@ -119,3 +119,26 @@ func TestPrivateCollectionFollowsARequestUpToTheLongestPeriod(t *testing.T) {
 		t.Errorf("after %v, a small block waits %v and a large one %v, expected only the small one to wait", saturatedInterval, small, large)
 	}
 }
+
+func TestLargeBlockWaitsForSeveralPeriodsOnlyDuringBacklogOfSeveralShards(t *testing.T) {
+	for name, test := range map[string]struct {
+		shardCount  int
+		age         time.Duration
+		expectsWait bool
+	}{
+		"release delay": {8, minBacklogAge, false},
+		"backlog":       {8, minBacklogAge + time.Millisecond, true},
+		"one shard":     {1, minBacklogAge + time.Millisecond, false},
+	} {
+		s, env := newTestSchedule(false)
+		s.budget.parameters.ShardCount = test.shardCount
+		addOwedBlock(s, test.age, 30*amortizingCount)
+		periodMs, getDelay := s.NoteProposal(), func() time.Duration { return s.GetProposalDelay(amortizingCount * test.shardCount) }
+		if delay := getDelay(); (delay > 2*saturatedInterval) != test.expectsWait || delay > s.GetMaxInterval()*3/2 || periodMs > 32 {
+			t.Errorf("%s: the leader waits %v with a period of %d ms, and voters allow %v", name, delay, periodMs, s.GetMaxInterval())
+		}
+		if env.advanceClock(maxPeriod * 3 / 2); getDelay() > 0 {
+			t.Errorf("%s: the leader still waits after %v", name, maxPeriod*3/2)
+		}
+	}
+}
