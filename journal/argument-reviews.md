@@ -172,6 +172,7 @@ This model-written review covers these mechanisms as they first landed. Its mode
 | Finding | Evidence | Now |
 |---|---|---|
 | The first debts let questions at deadlines use up the refill that a poll needed, and a rival's slow blocks in a common collection were its victim's debt too | In the policy's model, a collection waited for up to 289 s instead of 14, and one without the rival 68 s instead of 7 | Fixed before it landed. The waits are at most 14 s and 0.11 s. A rival that aims at its own delay makes its own collections wait for up to 38 s |
+| Full checkpoint windows drain the timing budget | Seed 5006220 | [Reduced, and open](bugs/overload/full-windows-drain-the-timing-budget.md) |
 | An orderer panicked if its seat moved while it read batches for a peer. v0.4.0 has the same code | Seed 5000056 | Fixed |
 | A rebuild that is slower than the bases never ends | Seed 5001565 | [Open](bugs/coupled-progress/rebuild-slower-than-bases.md) |
 | The receipt verifier of v0.4.0 does not know the compact staged form, and rejects such a proof with its request | By reading | It needs an upgrade before format 5 |

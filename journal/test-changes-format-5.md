@@ -143,11 +143,13 @@ The same model read these later changes.
 | `TestBasesRaceWithOutagesAndStateTransfers` | It queries again until one query is a scan | Same assertion, which only shows coverage |
 | `TestBacklogOfFullBlocksCausesNoLeaderChange` | In format 5 the backlog must last 0.75 s instead of 3 | As strict in format 4, which it still runs. Format 5 has no backlog of seconds under that load |
 | `TestWaitForSnapshotDoesNotGrowWithItsCost` | The allowed work per block is half as large again | **Looser:** the snapshot now ends after two thirds of its schedule |
-| `TestIntervalFollowsLateReleasesIfItSavesBlocks`, `TestStoppedExecutorsWithdrawTheInterval`, the budget's tests of a late firewall | Other steps; an interval lasts a second longer, and stopped executors first raise it | They assert the new rule exactly |
+| `TestIntervalFollowsLateReleasesIfItSavesBlocks`, `TestStoppedExecutorsWithdrawTheInterval`, the budget's tests of a late firewall | Other steps; an interval lasts up to 4 s longer, and stopped executors first raise it | They assert the new rule exactly |
 | `TestKeysAreDiscoveredWithoutADiscoveryFunction`, `testEvaluationResults` | A key from the position is refused, and a past dry run has a default time | They follow the new behavior, which has its own tests |
 | `TestValuesOfStreamedBatchesShareWritesUntilTheCommit` | Removed with that deferral | |
 | `TestRivalsRareSlowBlocksDelayNoOtherPartner`, `TestCompactionBufferDoesNotGrowWithLogHeight`, `TestRecoveredDirectoryWithFollowersAsksForResumeClients` | Known bugs became assertions | Stricter |
-| `TestLastRowWaitsForLastShareBeforeDeadline`, the Kraft case of reviews | Other latencies | Same assertions |
+| `TestDeadlinesCutTimingChannel` | With a faulty row 0, the sender may get 5 bit/s instead of 2 | **Looser.** It gets 2.9, since the filters now spend their budget. The proved limit is unchanged |
+| `TestIntervalFollowsLatenessAndActiveCollections` | It needs 60 and 300 ms of lateness instead of 33 and 200 | It asserts the retuned rule exactly |
+| `TestLastRowWaitsForLastShareBeforeDeadline`, the Kraft case of reviews, the noiseless sender | Other latencies | Same assertions |
 | The mirror's temporary file, staging in both forms, the rotation's steps, the exchange's fixtures | Further cases or new interfaces | As strict, or stricter |
 
 Two scenarios had failed for rare seeds: `TestExecution06AlteredStateIsRejected` (2 of 2,000 at 515b5fd7) and `TestStarvedVoterEndsNoTermAndLeadsNone` (1 of 1,000).
