@@ -20,7 +20,7 @@ const (
 	// A transaction takes about eventsPerTransaction successive events, each of which may wait maxUnloadedLateness on idle cores.
 	eventsPerTransaction, maxUnloadedLateness = 16, time.Millisecond
 	// At about affordableBlocksPerSecond, most of a remaining delay is stalls, which fewer blocks do not
-	// shorten. The interval then grows by only 1/longDelayDivisor of the delay.
+	// shorten. The interval then grows by only 1/longDelayDivisor of the lateness for each active collection.
 	affordableBlocksPerSecond, longDelayDivisor = 256, 8
 	// An overload that persists at minBlocksPerSecond has another cause than the number of blocks.
 	minBlocksPerSecond = 32
@@ -115,8 +115,10 @@ func (b *Budget) updateInterval() {
 	// A node that is stalled for most of the time has punctual samples too, although its jobs and sockets have a backlog.
 	b.latenesses.AddSample(lateness)
 	// The more collections share the load, the longer the interval from which one of their blocks holds several transactions.
-	delay := time.Duration(max(eventsPerTransaction, activeCount/2)) * (max(lateness, b.latenesses.GetMedian()/2) - maxUnloadedLateness)
-	delay = min(delay, max(time.Duration(activeCount)*time.Second/affordableBlocksPerSecond, maxPeriod)+delay/longDelayDivisor)
+	excess := max(lateness, b.latenesses.GetMedian()/2) - maxUnloadedLateness
+	delay := time.Duration(max(eventsPerTransaction, activeCount/2)) * excess
+	delay = min(delay, max(time.Duration(activeCount)*time.Second/affordableBlocksPerSecond, maxPeriod)+
+		time.Duration(max(eventsPerTransaction, activeCount))*excess/longDelayDivisor)
 	if activeCount == 0 {
 		limit = 0
 	}

@@ -203,11 +203,11 @@ func TestShortOverloadCausesShortInterval(t *testing.T) {
 func TestIntervalFollowsLatenessAndActiveCollections(t *testing.T) {
 	b, _ := newTestBudget()
 	addSchedules(b, 200, partnerCluster.Company)
-	runProbe(b, b.schedules[:35], 10*time.Second, 60*time.Millisecond)
+	runProbe(b, b.schedules[:35], 10*time.Second, 33*time.Millisecond)
 	requireRequest(t, b, 250*time.Millisecond)
 	runProbe(b, b.schedules, 3*time.Second, 7*time.Millisecond)
 	requireRequest(t, b, 500*time.Millisecond)
-	runProbe(b, b.schedules, 3*time.Second, 300*time.Millisecond)
+	runProbe(b, b.schedules, 3*time.Second, 200*time.Millisecond)
 	requireRequest(t, b, MaxInterval)
 	runProbe(b, b.schedules[:16], MaxInterval+2*activityTimeout, 300*time.Millisecond)
 	requireRequest(t, b, 16*time.Second/minBlocksPerSecond)
