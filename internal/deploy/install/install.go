@@ -48,6 +48,9 @@ func (m Machine) Install(bundlePath string) (Outcome, error) {
 	if err != nil {
 		return 0, fmt.Errorf("%s is not one node's bundle, or is already installed: %w", bundlePath, err)
 	}
+	if err := m.checkBundlePath(bundlePath); err != nil {
+		return 0, err
+	}
 	outcome := Started
 	if len(nodeConfig.Reshare.GetReplacementSeed()) > 0 {
 		outcome = AwaitsResharing
@@ -67,6 +70,22 @@ func (m Machine) Install(bundlePath string) (Outcome, error) {
 		return 0, fmt.Errorf(`the node is installed, but has not started; see "journalctl -u cordon": %w`, err)
 	}
 	return outcome, nil
+}
+
+// checkBundlePath refuses a node's own directory, which has no system files, and a bundle whose deletion would delete installed files.
+func (m Machine) checkBundlePath(bundlePath string) error {
+	if _, err := os.Stat(filepath.Join(bundlePath, systemName)); err != nil {
+		return fmt.Errorf("%s is not one node's bundle: %w", bundlePath, err)
+	}
+	for _, destination := range []string{filepath.Join(m.Root, NodeDirectory, provision.ConfigName), filepath.Join(m.Root, NodeDirectory, dataName), filepath.Join(m.Root, systemName)} {
+		source := filepath.Join(bundlePath, filepath.Base(destination))
+		sourceInfo, sourceErr := os.Stat(source)
+		destinationInfo, destinationErr := os.Stat(destination)
+		if sourceErr == nil && destinationErr == nil && os.SameFile(sourceInfo, destinationInfo) {
+			return fmt.Errorf("%s is this machine's %s, and the installation deletes the bundle; put the bundle in a directory of its own", source, destination)
+		}
+	}
+	return nil
 }
 
 // copyNodeFiles writes the configuration last, so that its presence means that the data is complete.

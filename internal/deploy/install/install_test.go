@@ -109,3 +109,28 @@ func TestNodeThatAwaitsAnotherStepIsNotStarted(t *testing.T) {
 		t.Error("the installation has deleted the update of the restore")
 	}
 }
+
+func TestInstallationDeletesNoInstalledFile(t *testing.T) {
+	for _, directory := range []string{NodeDirectory, "/"} {
+		m := newFakeMachine(t)
+		bundle := filepath.Join(m.Root, directory)
+		require.NoError(t, os.CopyFS(bundle, os.DirFS(writeBundle(t, &wire.NodeConfig{Node: 1}))))
+		require.NoError(t, os.Chmod(filepath.Join(bundle, "config.json"), 0o600))
+		if _, err := m.Install(bundle); err == nil || !strings.Contains(err.Error(), "a directory of its own") {
+			t.Errorf("the bundle in %s has the error %v, expected a refusal", directory, err)
+		}
+		for _, name := range []string{"config.json", "data/store/votes", "etc/sysusers.d/cordon.conf"} {
+			m.expectFile(filepath.Join(directory, name), true)
+		}
+	}
+}
+
+// The directory of a node that has run, such as one on an old disk, may have an outdated voting state.
+func TestNodeDirectoryIsNoBundle(t *testing.T) {
+	m, directory := newFakeMachine(t), writeBundle(t, &wire.NodeConfig{Node: 1})
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "etc")))
+	if _, err := m.Install(directory); err == nil {
+		t.Error("a directory without system files has no error")
+	}
+	m.expectFile(NodeDirectory, false)
+}
