@@ -151,3 +151,20 @@ func TestStateOfRunningReplacementRefusesRetiredKey(t *testing.T) {
 		}
 	}
 }
+
+// The updates of a resharing omit some tiers, whose operator hosts return their copies without a state.
+func TestConfirmationAcceptsCopyWithoutStates(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.replaceUnconfirmed("a-s0-executor1", &wiring.Inventory{})
+	applied, unchanged := filepath.Join(c.root, "replacement"), filepath.Join(c.root, "unchanged")
+	c.replaceTree(unchanged, applied)
+	c.requireNoError(c.applyUpdate("replacement", firstExecutor))
+	c.requireError(c.confirmStates("unchanged"), "no file")
+	c.runSteps("a", func(d *Directory) error {
+		if nodeCount, err := d.ConfirmStates([]string{unchanged, applied}); err != nil || nodeCount != 1 {
+			t.Errorf("ConfirmStates returns %d nodes and the error %v, expected 1 node", nodeCount, err)
+		}
+		return nil
+	})
+}

@@ -247,3 +247,15 @@ func TestRevocationToDirectoryPathRecordsNothing(t *testing.T) {
 		t.Errorf("got the error %v and %d client records, expected an error and no record", err, len(records))
 	}
 }
+
+func TestRepeatedFinishReshareMarksReplacedExecutor(t *testing.T) {
+	t.Parallel()
+	c := startBundledCeremony(t)
+	c.replaceUnconfirmed("a-s0-executor1", &wiring.Inventory{})
+	c.runSteps("a", func(d *Directory) error {
+		return d.FinishReshare(filepath.Join(c.root, "replacement-bundle", TranscriptName), filepath.Join(c.root, "repeated"))
+	})
+	if markers := c.listPaths("repeated/" + firstExecutor + "/*.replaced"); len(markers) != 1 || filepath.Base(markers[0]) != "a-s0-executor1.replaced" {
+		t.Errorf("the repeated update has the markers %q, expected that of a-s0-executor1", markers)
+	}
+}

@@ -158,11 +158,9 @@ func (d *Directory) FinishReshare(transcriptPath, outputDirectory string) error 
 	if err := d.adoptExecutorKeys(transcript); err != nil {
 		return err
 	}
-	var replaced []ledger.NodeID
-	for index, key := range transcript.Request.ReplacementKeys {
-		if node := transcript.Cluster.Executor(index); len(key) > 0 {
-			replaced, err = append(replaced, node), errors.Join(err, d.retireCertificates(node, transcript.Request.Serial))
-		}
+	replaced := listReplacedExecutors(&transcript.Request)
+	for _, node := range replaced {
+		err = errors.Join(err, d.retireCertificates(node, transcript.Request.Serial))
 	}
 	if err := errors.Join(err, d.saveTranscript(transcript)); err != nil {
 		return err
@@ -198,6 +196,16 @@ func (d *Directory) FinishReshare(transcriptPath, outputDirectory string) error 
 		keys.PreviousShareKeys, d.state.ShareSwitch = nil, &shareSwitch{encoded.Request, d.state.Revision, recipients, faultBound}
 		return errors.Join(err, d.markReplaced(stagingDirectory, replaced...), d.signManifest())
 	})
+}
+
+func listReplacedExecutors(request *wire.ReshareRequest) (nodes []ledger.NodeID) {
+	cluster := ledger.ClusterID{Company: ledger.CompanyID(request.Company), Shard: int(request.Shard)}
+	for index, key := range request.ReplacementKeys {
+		if len(key) > 0 {
+			nodes = append(nodes, cluster.Executor(index))
+		}
+	}
+	return nodes
 }
 
 func (d *Directory) certifyReleaseKey(transcript *reshare.Transcript) error {

@@ -78,6 +78,10 @@ func (d *Directory) requireShareSwitch(replaced ledger.NodeID) error {
 
 // rewriteReshareUpdates omits the nodes that have confirmed theirs.
 func (d *Directory) rewriteReshareUpdates(outputDirectory string) error {
+	var request wire.ReshareRequest
+	if err := request.UnmarshalVT(d.state.ShareSwitch.Request); err != nil {
+		return err
+	}
 	return d.commitUpdates(outputDirectory, func(stagingDirectory string) error {
 		for _, node := range d.listUnconfirmedNodes(d.company.Parameters.ListCompanyNodes(d.company.GetID()), d.state.ShareSwitch.Revision) {
 			update, err := d.loadReshareUpdate(node)
@@ -90,7 +94,7 @@ func (d *Directory) rewriteReshareUpdates(outputDirectory string) error {
 				return err
 			}
 		}
-		return nil
+		return d.markReplaced(stagingDirectory, listReplacedExecutors(&request)...)
 	})
 }
 

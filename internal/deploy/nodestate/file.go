@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"pinegate.example/cordon/internal/boundedfile"
 	"pinegate.example/cordon/internal/ledger"
@@ -118,6 +119,7 @@ func decodeState(content []byte, directory *ledger.Directory) (State, error) {
 }
 
 // ListFiles replaces each directory in paths with its JSON files, and with the states in its subdirectories.
+// Some directories may have none, since the updates of a resharing omit some tiers.
 func ListFiles(paths []string) (files []string, _ error) {
 	for _, path := range paths {
 		info, err := os.Stat(path)
@@ -132,6 +134,9 @@ func ListFiles(paths []string) (files []string, _ error) {
 		}
 		files = append(files, found...)
 	}
+	if len(files) == 0 {
+		return nil, fmt.Errorf("%s has no file *.json or */%s", strings.Join(paths, ", "), FileName)
+	}
 	return slices.Compact(slices.Sorted(slices.Values(files))), nil
 }
 
@@ -145,9 +150,6 @@ func listDirectory(directory string) (files []string, _ error) {
 		if filepath.Ext(path) == ".json" && !durable.IsAbsent(path) {
 			files = append(files, path)
 		}
-	}
-	if err == nil && len(files) == 0 {
-		err = fmt.Errorf("%s has no file *.json or */%s", directory, FileName)
 	}
 	return files, err
 }
