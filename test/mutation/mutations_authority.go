@@ -14,7 +14,7 @@ func init() {
 		{"Authority: a block trusts only its credentials", "internal/submission/opened.go", "epochs.TrustsCredentials(ledger.CompanyID(o.credential.Company), epoch)", "epoch >= 0"},
 		{"Authority: an attestation needs the key of its block", "internal/contract/message.go", "e.AuthorityEpochs.RevertCompany(company)", "company"},
 		disable("Authority: no collection starts with a replaced key", company+"agreement.go", "ledger.AuthorityEpochs(descriptor.AuthorityEpochs).Find(ledger.CompanyID(manifest.Id)).GetEpoch() < ledger.GetAuthorityEpoch(manifest)"),
-		{"Authority: an addition names the new member's key", "internal/deploy/provision/addition.go", ", AuthorityEpoch: ledger.GetAuthorityEpoch(manifest)}", "}"},
+		{"Authority: an addition names the new member's key", "internal/deploy/provision/addition.go", ", AuthorityEpoch: epoch}", "}"},
 		{"Authority: the replaced CA redirects no update", company + "envelope_keys.go", " || len(known.PublicKey) > 0 && d.hasEarlierIssuer(state.Certificate)", ""},
 	}...)
 }

@@ -1,13 +1,17 @@
 package company
 
 import (
+	"errors"
 	"path/filepath"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"pinegate.example/cordon/internal/deploy/provision"
 	"pinegate.example/cordon/internal/deploy/wiring"
 	"pinegate.example/cordon/internal/ledger"
 	"pinegate.example/cordon/internal/require"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // rotateAndAccept replaces the authority key of company a, and makes each of partners accept the new one.
@@ -82,4 +86,76 @@ func TestCollectionSignedBeforeRotationIsNotAccepted(t *testing.T) {
 		c.requireError(c.runStep(name, c.accept), "rename the collection")
 	}
 	c.runSteps("ac", c.buildProposeStep(allCollections+", {name: renamed, members: [a, c]}"), c.sign, c.accept)
+}
+
+// The new member cannot decrypt the first key after its rotation, so the members must approve the addition again.
+func TestRepeatedAdditionNamesCurrentAuthorityKey(t *testing.T) {
+	t.Parallel()
+	c := startCeremony(t)
+	c.runSteps("bc", c.buildProposeStep("{members: [b, c]}, {name: all, members: [a, b, c]}"))
+	c.runSteps("a", c.buildProposeStep("{name: all, members: [a, b, c]}"))
+	c.runSteps("abc", c.sign, c.accept, c.writeAllBundles)
+	var plan MembershipPlan
+	addMember := func(sender string) func(*Directory) error {
+		return func(d *Directory) (err error) {
+			plan, err = d.ChangeMembers(MembershipOptions{Collection: "b+c", AddedMember: "a", ExchangeDirectory: c.exchange, Sender: sender, NeedsNewKey: sender == ""})
+			return err
+		}
+	}
+	c.runSteps("b", addMember(""))
+	c.runSteps("c", addMember("b"))
+	recoveryKey := c.createRecoveryKey()
+	c.runSteps("a", func(d *Directory) error { return errors.Join(d.pinRecoveryKey(recoveryKey), d.saveState()) })
+	c.updateAndConfirm("pin", c.listNodes()...)
+	c.rotateAndAccept(recoveryKey, "bc")
+	c.runSteps("b", addMember(""))
+	c.runSteps("c", addMember("b"))
+	c.runSteps("bc", func(d *Directory) error {
+		collection := require.Value(d.join()).Directory.FindCollection(plan.collection.ID)
+		if epoch := provision.FindLastAddition(collection).GetAddition().AuthorityEpoch; epoch != 1 {
+			t.Errorf("%s has approved the addition with authority epoch %d, expected 1", d.getName(), epoch)
+		}
+		return nil
+	})
+}
+
+func TestRepeatedAdditionOfRotatedCompanyNeedsFormat5(t *testing.T) {
+	t.Parallel()
+	c := startFormat2Ceremony(t)
+	c.runSteps("ac", approveWithoutStates(ledger.Format4), func(d *Directory) error { return d.PublishManifest(c.exchange) })
+	c.runSteps("a", func(d *Directory) error {
+		plan := require.Value(d.ChangeMembers(MembershipOptions{Collection: "a+b", AddedMember: "c", ExchangeDirectory: c.exchange}))
+		member, rotated := require.Value(d.join()), proto.CloneOf(d.getManifest("c").Company)
+		rotated.LaterAuthorities = []*wire.Authority{{}}
+		_, err := member.BuildAddition(member.Directory.FindCollection(plan.collection.ID), rotated)
+		c.requireError(err, "must first have format 5")
+		return nil
+	})
+}
+
+func TestRotationEndsWithFirstWrittenUpdate(t *testing.T) {
+	t.Parallel()
+	c, recoveryKey := startPinnedCeremony(t)
+	require.Value(c.rotateAuthority("a", RotationOptions{RecoveryKeyPath: recoveryKey}))
+	c.updateAndConfirm("first", c.listNodes()...)
+	c.retireAuthority()
+	c.updateNodes("retired", c.listNodes()...)
+	c.confirmAdoptions("a", "all", "a+b")
+	expectLastStep := func(when string, isExpected bool) {
+		c.runSteps("a", func(d *Directory) error {
+			if isLast := require.Value(d.FinishRotation("")); isLast != isExpected {
+				t.Errorf("%s, FinishRotation returns %t, expected %t", when, isLast, isExpected)
+			}
+			return nil
+		})
+	}
+	expectLastStep("after the confirmed retirement", true)
+	var published Manifest
+	c.requireNoError(readJSON(c.getManifestPath("a"), &published, &published.FormatVersion))
+	if epoch := published.Company.FirstTrustedEpoch; epoch != 1 {
+		t.Errorf("the published manifest trusts authority epoch %d, expected only epoch 1", epoch)
+	}
+	expectLastStep("after an update that failed", true)
+	c.updateNodes("last")
+	expectLastStep("after the last update", false)
 }

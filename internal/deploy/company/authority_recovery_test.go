@@ -50,7 +50,8 @@ func TestReissueFromCopyReportsOmittedCollections(t *testing.T) {
 	})
 	c.backUpDirectory()()
 	require.Value(c.rotateAuthority("a", RotationOptions{RecoveryKeyPath: recoveryKey}))
-	c.retireAuthority()
+	c.updateNodes("first", c.listNodes()...)
+	c.confirmAdoptions("a", "all", "a+b")
 	for _, isResumed := range []bool{false, true} {
 		c.runSteps("a", func(d *Directory) error {
 			if isResumed {

@@ -331,14 +331,16 @@ func (d *Directory) canFinishRotation() bool {
 	return d.company.Manifest.FirstTrustedEpoch < d.getAuthorityEpoch() && !d.isInOverlap() && d.checkCurrent() == nil && d.checkRotationStep() == nil
 }
 
-// FinishRotation starts the last step of a rotation if the nodes are ready for it, and reports whether it has.
-// It writes the manifest without the earlier TLS authority to exchangeDirectory or, if that is empty, to the last one.
+// FinishRotation starts the last step of a rotation if the nodes are ready for it, and reports whether the next update has that step.
+// It then writes the manifest without the earlier TLS authority to exchangeDirectory or, if that is empty, to the last one.
 func (d *Directory) FinishRotation(exchangeDirectory string) (isFinished bool, _ error) {
-	if !d.canFinishRotation() {
-		return false, nil
+	if d.canFinishRotation() {
+		if _, err := d.RetireAuthority(false); err != nil {
+			return false, err
+		}
 	}
-	if _, err := d.RetireAuthority(false); err != nil {
-		return false, err
+	if d.company.Manifest.FirstTrustedEpoch < d.getAuthorityEpoch() || d.state.Revision >= d.state.Rotation.Revision {
+		return false, nil
 	}
 	if err := d.PublishManifest(cmp.Or(exchangeDirectory, d.state.ExchangeDirectory)); err != nil {
 		d.warnings = append(d.warnings, fmt.Sprintf(`wrote no new manifest, so run "cordon company manifest": %v`, err))

@@ -245,7 +245,8 @@ func TestReissueAfterRotationTrustsOnlyTheRecord(t *testing.T) {
 		return config.SaveClientProfile(original.path, original.ClientProfile)
 	})
 	require.Value(c.rotateAuthority("a", RotationOptions{RecoveryKeyPath: recoveryKey}))
-	c.retireAuthority()
+	c.updateNodes("first", c.listNodes()...)
+	c.confirmAdoptions("a")
 	c.runSteps("a", func(d *Directory) error {
 		reissued := c.reissueProfile(d, original)
 		reissued.credential.NotBefore = original.credential.NotBefore

@@ -36,8 +36,14 @@ func (m *Member) ListUnfinishedAdditions() []string {
 // BuildAddition returns the change that adds the company with manifest to collection. Every member computes the same one.
 func (m *Member) BuildAddition(collection *ledger.Collection, manifest *wire.Company) (*ledger.Addition, error) {
 	company, members, last := ledger.CompanyID(manifest.Id), m.ListRemainingMembers(collection), FindLastMembershipChange(collection)
+	epoch := ledger.GetAuthorityEpoch(manifest)
+	if epoch > 0 && collection.GetApprovedFormat() < ledger.Format5 {
+		return nil, fmt.Errorf("%q has replaced its authority key, so collection %q must first have format %d", manifest.Name, collection.Name, ledger.Format5)
+	}
 	if approved := FindLastAddition(collection); approved != nil && last == nil && approved.GetAddition().GetCompany() == company && company != m.GetID() {
-		return approved.GetAddition(), nil
+		repeated := *approved.GetAddition()
+		repeated.AuthorityEpoch = epoch // The company may have replaced its key since that approval.
+		return &repeated, nil
 	}
 	// A recovered directory can have a later member whose addition it has not approved.
 	isOmitted := slices.ContainsFunc(collection.ListMembershipChanges(), func(change *ledger.MembershipChange) bool { return change.Omits(collection, company) })
@@ -57,13 +63,11 @@ func (m *Member) BuildAddition(collection *ledger.Collection, manifest *wire.Com
 		return nil, fmt.Errorf("collection %q started in format 1, and can gain no member; copy its records to a new collection", collection.Name)
 	case m.GetApprovedFormat() < ledger.Format3:
 		return nil, fmt.Errorf("%q must first approve format %d", m.Manifest.Name, ledger.Format3)
-	case ledger.GetAuthorityEpoch(manifest) > 0 && collection.GetApprovedFormat() < ledger.Format5:
-		return nil, fmt.Errorf("%q has replaced its authority key, so collection %q must first have format %d", manifest.Name, collection.Name, ledger.Format5)
 	case len(collection.LaterMembers) >= ledger.MaxAddedMemberCount:
 		return nil, fmt.Errorf("collection %q has already gained %d members", collection.Name, ledger.MaxAddedMemberCount)
 	}
 	shard := int(uint64(collection.ID>>1) % uint64(m.Parameters.ShardCount))
-	return &ledger.Addition{Approvers: members, Seat: ledger.BuildSeat(manifest, shard), AuthorityEpoch: ledger.GetAuthorityEpoch(manifest)}, nil
+	return &ledger.Addition{Approvers: members, Seat: ledger.BuildSeat(manifest, shard), AuthorityEpoch: epoch}, nil
 }
 
 // ApproveAddition is ApproveKeys for the key with which the company with manifest joins a collection.
