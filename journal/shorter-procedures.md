@@ -48,7 +48,7 @@ Each cell has v0.4.0's figure and then today's, for one company with one shard (
 | Recover the directory, without `recover` | 3 → 3 | 13 → 7 | 11 → 0 | 0 → 4 | 84 → 130 |
 | Rotate the company's keys (new) | 5 | 26 | 0 | 17 | 169 |
 
-The six pages have 5,314 words, from 5,690. `replacement.md` is still longer than in v0.4.0 (888 against 826), by less than its new procedure.
+The six pages had 5,314 words, from 5,690. `replacement.md` was then still longer than in v0.4.0 (888 against 826), by less than its new procedure.
 Three procedures have more words, each by facts that v0.4.0 did not have: the passphrase, supplements, and states on separate media.
 The smaller word counts of the upgrade and of a site's restore (672 → 522) come mostly from text that moved to the reference.
 
@@ -59,3 +59,32 @@ A script followed the deployment, both replacements and the rotation with real n
 The nodes ran with the units' user, file modes and capabilities, through `setpriv`. One node and one updater of each role ran under `strace`, in development mode: all system calls (69 and 75 in two runs) were in `@system-service`, the updaters opened only Unix sockets,
 and no mapping was both writable and executable. With systemd 252, the package was installed, enabled and upgraded under a temporary root, where `systemd-analyze verify` reports nothing.
 Nothing has run under systemd itself, so its mount restrictions, the restart in `postinst`, and the system commands of `node install` are untested.
+
+## A new operator's run
+
+Another model followed the manual and the commands' messages, without the source. It ran three companies (33 nodes) in network namespaces, without `--development`, as an unprivileged user, with `node install --root` and the units' commands in place of systemd.
+Two gateways sent about 8 writes per second.
+
+| Procedure | From the manual alone | What it had to guess or correct |
+|---|---|---|
+| Deploy; renew certificates; replace an orderer and a filter; revoke a client; rotate collection keys | Yes | An operator host's address and segment |
+| Admit a company, and create a collection for an existing profile and a running gateway | Yes | Nothing said that an update cannot be skipped. The nodes' refusal did |
+| Replace an executor | **No** | `confirm` refused all copies, because one row of filters had no update and so no state |
+| Rotate the company's keys | Yes | `operator issue` needs a new directory. Which manifest is the new one, and what partners do with it |
+| Add a member | With one error message | `export-state` must run as the node's user |
+| Back up; restore a site | Yes | The restore ends with a confirmation, which the manual omitted |
+| Recover the directory | Yes | Where the `NODE.keys` files are, and one `--from` for each |
+
+Of 6,249 confirmed writes, every member had all but 7. Those were private writes after the last backup of a destroyed site, whose loss the restore had named.
+After the skipped update, the run gave the orderers a new collection before the executors. That stalled the private collection, which reads the new one, until the executors had it. Only the manual's order prevents that.
+
+It then read the changes, and found:
+
+- `node install` deleted its own result if the bundle's files were in `/var/lib/cordon`, and all of `/etc` if they were in `/`.
+- A repeated addition kept the authority epoch of the first approval, and skipped the check for format 5. In format 5 the log adopted the new key after the join, so only that interval trusted the old one.
+- A last update of a rotation that failed, such as for an existing output, lost its instructions.
+- A repeated `finish-reshare` did not mark the new executor.
+
+These combinations worked: a site restore before a retirement; emptied disks after an addition and two rotations; and, beside a member on v0.4.0 in format 4, an executor's replacement, an addition and a site restore (1,299 confirmed writes, none missing).
+
+The run cut `replacement.md` to 764 words, mostly by moving reasons to the reference.

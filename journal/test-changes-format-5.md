@@ -167,6 +167,20 @@ A model that wrote none of these changes read their diffs. None hid a regression
 | `submitConcurrently` | It delegates to `submitRounds` | The same 16 clients, 4 calls and 1.2 attempts |
 | `TestSixteenClientsReceiveAndAllocate` | One early lot in 128 calls, instead of evenly spread expiries | **Looser** than its unpublished first version, which exceeded 1.2 attempts in one of 12 runs. The known issues state that limit. The tests of allocations alone are unchanged |
 
+## Shorter procedures and the gaps around a rotation
+
+A model that wrote none of these changes read the difference of every existing test that they changed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestReissueAfterRotationTrustsOnlyTheRecord`, `TestReissueFromCopyReportsOmittedCollections` | They retired the old key first, to pass the new check of the adoption | **Restored.** The assertions were the same, but operators reissue before the retirement, while a thief's credentials are still valid. They now confirm the adoption instead |
+| `TestAuthorityKeyRotation` | The last update ends the rotation and writes the manifest | Same assertions, and one more. Nothing checked the content of that manifest, which `TestRotationEndsWithFirstWrittenUpdate` now does |
+| `TestRecoveredDirectoryWithFollowersAsksForResumeClients` | A known bug became an assertion, and the step must disappear | Stricter |
+| `TestRetirementWaitsForCollectionWithoutBlocks` | It keeps the stale states | Stricter |
+| `TestCompaniesProvisionSeparatelyAndGetReceipts` | Nodes start from `node install --root`, and each key backup is decrypted | Stricter. Other tests still run `backup create-key` |
+| `TestPushedUpdatesUnderLoad` | No `fleet states` after a filter's replacement | Stricter: the push alone must yield 11 states |
+| `TestReplacementIsOpenUntilTheNewOrdererHasBeenReady`, `TestNextRecoveryKeyAloneOpensRotatedDirectory`, the fixtures of the scenarios and the promises | A further assertion, or extracted helpers | As strict, or stricter |
+
 ## Not reviewed
 
 The rewritten tests of the timing channel's model, of transfers between closed collections, and of encrypted updates. The narrower mutation of contract queries was not run.
