@@ -66,6 +66,7 @@ An entry describes the program at the time of its writing. [The manual](../READM
 - [A budget for the release deadlines](release-budget.md). It is **superseded** by the next entry.
 - [A hard limit on the timing channel](release-limit.md)
 - [Choosing the release delay by regret](release-delay.md), which replaces that entry's rules for delays and polls
+- [Pricing the release delay by its margin](release-margin.md), on replayed traces, and a limit for each partner
 - [Fewer writes between executors](deferred-values.md)
 - [Sessions that are derived before a block needs them](announced-sessions.md)
 - [A starved node that every quorum needs: its own work](queued-blocks.md)

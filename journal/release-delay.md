@@ -1,5 +1,7 @@
 # Choosing the release delay by regret
 
+[A later entry](release-margin.md) has replaced the prices and thresholds below, and limits each partner.
+
 ## The problem
 
 The [first policy with a hard limit](release-limit.md) raised a delay by a step for each bit that a miss cost, and lowered it with time and by paid reviews. On 352 machines its firewall stage was 44 ms

@@ -28,7 +28,7 @@ func findLevel(delay time.Duration) level {
 	return level(index)
 }
 
-// These constants affect only the latency, and never the limit. journal/release-delay.md has their measurements.
+// These constants affect only the latency, and never the limit. journal/release-margin.md has their measurements.
 const (
 	// A miss costs about baseMissBits, and missBitsPerOctave more for each doubling of the releases in its period.
 	// Several misses in one period cost that times their count to the power of missCountPower.

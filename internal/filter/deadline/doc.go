@@ -1,5 +1,5 @@
 // Package deadline decides when a filter sends each certified release outward, within a hard limit on the information
-// in those times. docs/internals/guarantees.md has the proof, and journal/release-delay.md the alternatives.
+// in those times. docs/internals/guarantees.md has the proof, and journal/release-delay.md and journal/release-margin.md the alternatives.
 //
 //	policy.go     the interfaces between the filter and a policy
 //	scheduler.go  the policy of the product: the questions at deadlines, and the times of reviews

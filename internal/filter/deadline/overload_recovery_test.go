@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"pinegate.example/cordon/internal/require"
 )
 
 // twoRows runs one filter of each row in series.
@@ -117,4 +119,24 @@ func TestLongDelayFallsBeforeTheFirstDeadline(t *testing.T) {
 	if d.runTicksFor(maxDelay + time.Second); sentAge > 2*time.Second {
 		t.Errorf("with a delay of %v, a release that is certified after %v leaves after %v", maxDelay, usualLatency, sentAge)
 	}
+}
+
+// The executors are idle, but send a release only once the windowSize-th before it has left, as with large replies.
+func TestKnownBugFullReleaseWindowKeepsLongDelay(t *testing.T) {
+	const windowSize = 3
+	d := newDriver(1)
+	d.delays.own[0], d.bucket.balance = findLevel(2*time.Second), 600
+	for range 20 * time.Second / Resolution {
+		d.acceptBlocks(useLatency(never))
+		releases := d.backlogs[0].releases
+		for index := range min(windowSize, len(releases)) {
+			releases[index].latency = min(releases[index].latency, d.now.Sub(releases[index].acceptedAt)+usualLatency)
+		}
+		d.runTick()
+	}
+	var violation error
+	if delay := d.GetDelay(0); delay > 10*usualLatency {
+		violation = fmt.Errorf("after 20 s the delay is still %v", delay)
+	}
+	require.ExpectFailure(t, violation, "the delay is still")
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// These constants affect only the latency, and never the limit. journal/release-delay.md has their measurements.
+// These constants affect only the latency, and never the limit. journal/release-margin.md has their measurements.
 const (
 	// A delay changes once another level would have saved this many bits. A change costs about 14.
 	raiseRegret, lowerRegret = 20, 18
