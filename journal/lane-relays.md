@@ -60,6 +60,46 @@ In the model of the full topology, `one-company` had a p99 of 532 ms at 25,000 t
 and its shard saturates at under half of the real rate, so that ratio of five is no result. Its busiest node was an orderer, with 1.9 cores against a mean of 1.1.
 We guessed that checkpoints limit eight shards, since a header counts the bytes of all of them. Counting only the largest section changed nothing there: the median at 150,000 tx/s was 532 ms instead of 554.
 
+Since [the limits apply to each shard](limits-per-shard.md), a block of four shards has up to 16 MiB.
+
+**45 members with two shards in three sites** later ran in the model with its CPU costs, for one second at each rate, with one executor and one filter per cluster. Both runs began with an idle collection.
+
+| Run | Offered tx/s | Median / p99, ms | Cores of the mean and the busiest orderer |
+|---|---|---|---|
+| 1 | 2,000; 10,000; 20,000 | 254 / 392; 274 / 344; 311 / 411 | 0.55, 0.81; 0.56, 0.86; 0.71, 1.00 |
+| 2 | 40,000; 60,000; 80,000 | 527 / 1,483; 743 / 1,513; 936 / 1,546 | 1.02, 1.41; 1.36, 1.71; 1.52, 1.79 |
+
+Every transaction got its receipt, but the second run changed its leader twice, and from 60,000 tx/s the latency grew. The limit is therefore about 50,000 tx/s: each orderer verifies half of the load and sends its own batches to 44 members,
+and at 80,000 an executor needed 194 ms for each of seven blocks a second. More shards raise both limits.
+
+## Catch-up
+
+In the model, one of four members with four shards was stopped for 15 s at 50,000 tx/s. Its seat then fetched every shard's batches, at 25,000 tx/s, in about 170 concurrent transfers that waited for each other.
+Its lanes keep the new batches only while it lags by under 1,024 blocks, or 48 s. By calculation it would have caught up after 30 s, and never after a slightly longer outage. We stopped that run after 4 s.
+
+Now [the lanes fetch their own sections](../docs/internals/lanes.md#catch-up-and-recovery). The member gained 115,000 tx/s from its second second on, and had caught up after 10 s. Each figure is one run.
+We had rejected this because the seat's link has room. The limit was the seat's fetcher, and not its link. A lane that cannot reach the partners costs one wait of 8 s each minute.
+
+## Against v0.4.0
+
+The scenarios of limited bandwidth ran in both versions, with the same seeds.
+
+| Scenario | v0.4.0 | With lanes |
+|---|---|---|
+| Highest latency on a saturated uplink; behind a slow downlink, s | 1.98; 1.59 | 1.97; 1.59 |
+| Bytes of five catch-ups, over the values' | 1.07, 1.11, 1.14, 1.10, 1.13 | 1.07, 1.07, 1.15, 1.05, 1.13 |
+| MiB on a shared uplink after congestion, overload and a partition | 44, 91, 28 | 43, 91, 28 |
+| Seconds to commit the backlog of congestion; of three partitions | 8.3; 7.5, 2.5, 2.5 | 8.3; 7.5, 3.3, 2.5 |
+
+The one slower partition had 4% more bytes to commit. Real processes of `smoke` then wrote to its shared collections on a 32-core virtual machine, in three alternating runs of 5 to 7 s. A pair is the median / p99 in ms.
+
+| Load | v0.4.0 | 48ac06e2 |
+|---|---|---|
+| 20 single-shard tx/s | 18.3 / 31; 17.1 / 29; 17.1 / 29 | 17.0 / 29; 16.0 / 28; 16.5 / 28 |
+| 200 tx/s, of which 60% cross-shard | 31 / 52; 28 / 45; 29 / 45 | 29 / 56; 27 / 49; 36 / 79 |
+
+At 200 tx/s **the p99 was higher in every run,** twice by 4 ms. The host withheld CPU time during the series, and we did not find the cause.
+
 ## Options that were not built
 
 | Option | Why not |
@@ -68,5 +108,4 @@ We guessed that checkpoints limit eight shards, since a header counts the bytes 
 | Two relays in each cluster | Twice the bytes between companies, all the time |
 | Voters fetch the body after 20 ms instead of 100 | A voter cannot tell a slow relay from a lane that is busy verifying, and would then take over that lane's work. A follower knows whether it has the body |
 | Followers tell origins which peers answer pings slowly | It takes a second to notice, and misses single stalls. The notices of missed batches move origins off a slow relay anyway |
-| The lanes of a lagging member fetch its backlog | The seat does not verify certified blocks, and its link carries several times the 25 MB/s of 50,000 tx/s. On a limited link, both would fetch the same bodies |
 | A lane verifies cross-shard batches for the seat | At 3,600 tx/s that saves a voter an estimated 0.06 cores, at 24 µs for three of four signatures. The 250 reports that it would receive each second cost half of that, and a hop. `pinegate` has no cross-shard transaction in its largest collection |

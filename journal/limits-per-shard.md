@@ -29,3 +29,29 @@ The seat's excess over a follower fell from 24 to 10 µs for each cross-shard tr
 | f peers of the origin send the voters unsigned notices | One verification less, but 28 further messages at each voter for each block. A vote already goes to the leader |
 | A voter sends the cross section to one follower of each cluster, which passes it on | A quarter of the seat's bytes, but a further hop for every block, and the repair of faulty relays |
 | The same certificates in a shared collection | No member relies on another's check, so each member's lane would have to receive the batch first. That adds a hop and the [reports' cost](lane-relays.md#options-that-were-not-built), and the cross-shard target of 6,000 tx/s holds without it. At that rate, 14 µs each are 0.08 cores of a voter |
+
+## On separate machines
+
+With those three changes, c7f25b43 ran `one-company` with 8 million records on machines with two cores, in steps of 8 s.
+
+| Run | One shard, tx/s | Eight shards | Ratio |
+|---|---|---|---|
+| 1, in which a generator lost most of its CPU time | 75,700 | 272,000 | 3.6 |
+| 2 | 70,000 | 286,000 | 4.1 |
+
+**The target of five is missed.** We had expected the seat to be next, but the busiest orderer's process used 0.83 cores. The executors set the limit, in three ways:
+
+- **The cross section.** By their profiles, 10,000 cross-shard transactions a second cost each executor 0.14 cores, beside 0.46 for 24,000 of its own. That alone allows a ratio of 6.1.
+- **Unequal machines.** The same blocks took 0.80 to 1.39 cores. Eight shards run at the pace of the slowest cluster's second executor, and one shard at that of an average cluster's.
+- **Lockstep.** Every block makes each shard wait for the slowest. At 350,000 offered tx/s, the median executor waited 23 ms for the exchange after a section of 11, and 0.45 of its cores were idle.
+  The leader kept proposing every 32 ms behind a queue of 380 ms, because the pacer took a large block's fixed cost for negligible.
+
+During a backlog, [a block now holds 96 ms of batches](../docs/internals/flow-control.md#pacing). The batches keep their period: a longer one would fill a block in the middle of a burst, and make its sections more unequal.
+This has not run on separate machines. In the model, with eight shards whose executors stall 20% of the time, one run of each version offered 140,000 tx/s:
+
+| Median latency in each second, ms | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| At most 32 ms | 341 | 488 | 888 | 1,182 |
+| 96 ms during a backlog | 341 | 488 | 803 | 838 |
+
+Executing a shard section at a higher priority than the preparation of later blocks might help too: it needs about 3.5 ms of CPU time, and took 11. That was not built.
