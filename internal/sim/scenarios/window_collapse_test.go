@@ -40,7 +40,7 @@ func TestFullWindowsDoNotDrainTheTimingBudget(t *testing.T) {
 	}
 }
 
-// Version 0.4.0 keeps over half of its first rate. See journal/bugs/overload/full-windows-drain-the-timing-budget.md.
+// Version 0.4.0 has over 400 receipts in every period. See journal/bugs/overload/full-windows-drain-the-timing-budget.md.
 func TestKnownBugFullWindowsLowerTheThroughput(t *testing.T) {
 	require.SkipIfShort(t)
 	t.Parallel()
@@ -49,7 +49,7 @@ func TestKnownBugFullWindowsLowerTheThroughput(t *testing.T) {
 	}
 	var violation error
 	for seed := uint64(0); seed < 8 && violation == nil; seed++ {
-		if receiptCounts := countReceiptsWithFullWindows(t, seed, addDelays, firstCluster.Filter(1, 1)); slices.Min(receiptCounts) < receiptCounts[0]/3 {
+		if receiptCounts := countReceiptsWithFullWindows(t, seed, addDelays, firstCluster.Filter(1, 1)); slices.Min(receiptCounts) < 400 {
 			violation = fmt.Errorf("the receipts in each 20 s fell: %v", receiptCounts)
 		}
 	}
