@@ -148,7 +148,6 @@ The same model read these later changes.
 | `TestValuesOfStreamedBatchesShareWritesUntilTheCommit` | Removed with that deferral | |
 | `TestRivalsRareSlowBlocksDelayNoOtherPartner`, `TestCompactionBufferDoesNotGrowWithLogHeight`, `TestRecoveredDirectoryWithFollowersAsksForResumeClients` | Known bugs became assertions | Stricter |
 | `TestDeadlinesCutTimingChannel` | With a faulty row 0, the sender may get 5 bit/s instead of 2 | **Looser.** It gets 2.9, since the filters now spend their budget. The proved limit is unchanged |
-| `TestIntervalFollowsLatenessAndActiveCollections` | It needs 60 and 300 ms of lateness instead of 33 and 200 | It asserts the retuned rule exactly |
 | `TestLastRowWaitsForLastShareBeforeDeadline`, the Kraft case of reviews, the noiseless sender | Other latencies | Same assertions |
 | The mirror's temporary file, staging in both forms, the rotation's steps, the exchange's fixtures | Further cases or new interfaces | As strict, or stricter |
 
