@@ -176,3 +176,9 @@ This model-written review covers these mechanisms as they first landed. Its mode
 | An orderer panicked if its seat moved while it read batches for a peer. v0.4.0 has the same code | Seed 5000056 | Fixed |
 | A rebuild that is slower than the bases never ends | Seed 5001565 | [Open](bugs/coupled-progress/rebuild-slower-than-bases.md) |
 | The receipt verifier of v0.4.0 does not know the compact staged form, and rejects such a proof with its request | By reading | It needs an upgrade before format 5 |
+
+**Histories of real processes.** A checker outside this repository compared every reply, read and feed of two companies on 32 nodes, at h=0, with one serial history.
+Five runs on successive commits, with 20,711 applied transactions, had no violation. They included outages, emptied disks, replacements, a retention, purges and large values.
+Two began with v0.4.0, and upgraded the nodes while its clients kept running.
+
+`TestApplicationsUnderRandomFaults` fails with its default seeds if a file's put or a load ignores its idempotency key, or if an evaluation ignores its position.
