@@ -43,6 +43,7 @@ Two of the maker's following orderers were stalled for 52% of the time, with two
 | The interval is held for a second, as the controller now does: requests per second of a slow orderer | 211 to 334 | 58 to 94 |
 | That, and a long delay counts by an eighth instead of a quarter: p99 of the pacing at the healthy orderer | 303; 493 | 188; 200 |
 
+The product keeps the quarter from 32 active collections, since `many-collections` took much longer in three runs of a version with the eighth. The cause of that was not established.
 The private p99 of that case stayed between 690 and 1,080 ms in every variant.
 
 On real processes, `experiments/leaderkill` ran two companies with two shards at 2,000 tx/s on five cores, once each, and both histories passed the check.
@@ -51,6 +52,22 @@ On real processes, `experiments/leaderkill` ran two companies with two shards at
 |---|---|---|
 | An orderer is stopped for 60% of the time | 327; 281 | 232 |
 | An executor, for 70% | 360; 374 | 153 |
+
+On five cores of a busy machine, with checked histories, one shard completed 19,970 and 19,867 of 20,000 tx/s while its executors were stopped for a third of the time.
+When a lagging executor's peer was killed, the gap was 630, 787 and **1,201** ms.
+
+## A shorter private period
+
+On 352 machines, the maker's private period at 40,000 tx/s is 24 to 32 ms, although its orderers have idle time. That is most of what remains of T1's local tail.
+The cost model could charge less for a block. In the model with few stalls, a cell lists three seeds:
+
+| A block's fixed cost | Private median | Private p99 | Shared cross-shard p99 | Cores of an orderer | Private p99 behind a starved executor, one seed |
+|---|---|---|---|---|---|
+| The product | 64, 65, 68 | 121, 104, 127 | 89, 114, 131 | 0.89 | 616 |
+| 0.85 times | 58, 60, 63 | 110, 98, 132 | 97, 114, 138 | 0.95 | 635 |
+| 0.7 times, which is `experiments/flowcontrol/shorter-private-period.patch` | 54, 59, 59 | 102, 96, 106 | 97, 113, 131 | 1.00 | 571 |
+
+It is not in the product, because it would also shorten the periods at 200,000 tx/s, where the orderers are the limit. The model already collapses at that rate, so only separate machines can show that effect.
 
 ## What failed
 
