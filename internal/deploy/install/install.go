@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"pinegate.example/cordon/internal/config"
 	"pinegate.example/cordon/internal/deploy/envelope"
@@ -23,6 +24,9 @@ const (
 	dataName      = "data"
 	systemName    = "etc"
 )
+
+// bundleNames are the entries of a bundle that Install deletes, in that order.
+var bundleNames = []string{dataName, provision.ConfigName, systemName, updater.RecoveryKeyName}
 
 // Outcome is the state in which Install leaves the node.
 type Outcome int
@@ -44,6 +48,9 @@ type Machine struct {
 
 // Install moves the files of the bundle at bundlePath to m. After an error, a repetition continues.
 func (m Machine) Install(bundlePath string) (Outcome, error) {
+	if m.Root == "" {
+		return 0, errors.New("--root is empty; name a directory, or omit it to install on this machine")
+	}
 	nodeConfig, err := config.ReadNodeConfig(filepath.Join(bundlePath, provision.ConfigName))
 	if err != nil {
 		return 0, fmt.Errorf("%s is not one node's bundle, or is already installed: %w", bundlePath, err)
@@ -72,20 +79,49 @@ func (m Machine) Install(bundlePath string) (Outcome, error) {
 	return outcome, nil
 }
 
-// checkBundlePath refuses a node's own directory, which has no system files, and a bundle whose deletion would delete installed files.
+// checkBundlePath refuses a node's own directory, which has no system files, and a bundle whose deletion would delete
+// installed files or another program's configuration.
 func (m Machine) checkBundlePath(bundlePath string) error {
 	if _, err := os.Stat(filepath.Join(bundlePath, systemName)); err != nil {
 		return fmt.Errorf("%s is not one node's bundle: %w", bundlePath, err)
 	}
-	for _, destination := range []string{filepath.Join(m.Root, NodeDirectory, provision.ConfigName), filepath.Join(m.Root, NodeDirectory, dataName), filepath.Join(m.Root, systemName)} {
-		source := filepath.Join(bundlePath, filepath.Base(destination))
-		sourceInfo, sourceErr := os.Stat(source)
-		destinationInfo, destinationErr := os.Stat(destination)
-		if sourceErr == nil && destinationErr == nil && os.SameFile(sourceInfo, destinationInfo) {
-			return fmt.Errorf("%s is this machine's %s, and the installation deletes the bundle; put the bundle in a directory of its own", source, destination)
+	const remedy = "and the installation deletes the bundle; put the bundle in a directory of its own"
+	destinations := m.statDestinations()
+	for _, name := range bundleNames {
+		if err := filepath.WalkDir(filepath.Join(bundlePath, name), func(source string, _ fs.DirEntry, _ error) error {
+			info, err := os.Stat(source)
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			for destination, destinationInfo := range destinations {
+				if os.SameFile(info, destinationInfo) {
+					return fmt.Errorf("%s is this machine's %s, %s", source, destination, remedy)
+				}
+			}
+			if name == systemName && !info.IsDir() && !strings.Contains(info.Name(), "cordon") {
+				return fmt.Errorf("%s is not a system file of a bundle, %s", source, remedy)
+			}
+			return nil
+		}); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// statDestinations follows symbolic links, and returns by path the destinations that exist and their parent directories.
+func (m Machine) statDestinations() map[string]fs.FileInfo {
+	infoByPath := map[string]fs.FileInfo{}
+	for _, destination := range []string{filepath.Join(NodeDirectory, provision.ConfigName), filepath.Join(NodeDirectory, dataName), systemName} {
+		for path, previous := filepath.Join(m.Root, destination), ""; path != previous; path, previous = filepath.Dir(path), path {
+			if info, err := os.Stat(path); err == nil {
+				infoByPath[path] = info
+			}
+		}
+	}
+	return infoByPath
 }
 
 // copyNodeFiles writes the configuration last, so that its presence means that the data is complete.
@@ -157,7 +193,7 @@ func copyPublicFile(source, destination string) error {
 
 // removeBundle keeps any other file, such as the update of a restore.
 func removeBundle(path string) error {
-	for _, name := range []string{dataName, provision.ConfigName, systemName, updater.RecoveryKeyName} {
+	for _, name := range bundleNames {
 		if err := os.RemoveAll(filepath.Join(path, name)); err != nil {
 			return fmt.Errorf("the node starts only once its bundle is deleted: %w", err)
 		}

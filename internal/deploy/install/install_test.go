@@ -134,3 +134,43 @@ func TestNodeDirectoryIsNoBundle(t *testing.T) {
 	}
 	m.expectFile(NodeDirectory, false)
 }
+
+// The node's directory is on a volume whose mount point is named like a part of the bundle.
+func TestInstallationDeletesNoDestinationInsideBundle(t *testing.T) {
+	for _, linkPath := range []string{NodeDirectory, NodeDirectory + "/data", "/var"} {
+		m, bundle := newFakeMachine(t), writeBundle(t, &wire.NodeConfig{Node: 1})
+		require.Value(m.Install(writeBundle(t, &wire.NodeConfig{Node: 1})))
+		link, target := filepath.Join(m.Root, linkPath), filepath.Join(bundle, "data/volume")
+		require.NoError(t, errors.Join(os.Rename(link, target), os.Symlink(target, link)))
+		if _, err := m.Install(bundle); err == nil || !strings.Contains(err.Error(), "a directory of its own") {
+			t.Errorf("with %s inside the bundle, the error is %v, expected a refusal", linkPath, err)
+		}
+		m.expectFile("var/lib/cordon/config.json", true)
+		m.expectFile("var/lib/cordon/data/store/votes", true)
+	}
+}
+
+func TestAbsentRootInsideBundleIsRefused(t *testing.T) {
+	m, bundle := newFakeMachine(t), writeBundle(t, &wire.NodeConfig{Node: 1})
+	t.Chdir(filepath.Join(bundle, "etc"))
+	m.Root = "image/root"
+	if _, err := m.Install(".."); err == nil || durable.IsAbsent(filepath.Join(bundle, "config.json")) {
+		t.Errorf("the error is %v, expected a refusal that keeps the bundle", err)
+	}
+}
+
+// The bundle was unpacked in a directory such as /usr/local, which has an etc of its own.
+func TestInstallationMovesNoForeignSystemFile(t *testing.T) {
+	m, bundle := newFakeMachine(t), writeBundle(t, &wire.NodeConfig{Node: 1}, "etc/hosts")
+	if _, err := m.Install(bundle); err == nil || durable.IsAbsent(filepath.Join(bundle, "etc/hosts")) {
+		t.Errorf("the error is %v, expected a refusal that keeps etc/hosts", err)
+	}
+	m.expectFile("etc/hosts", false)
+}
+
+// The bundle is absent, so that no implementation writes anything.
+func TestEmptyRootIsRefused(t *testing.T) {
+	if _, err := (Machine{}).Install(filepath.Join(t.TempDir(), "absent")); err == nil || !strings.Contains(err.Error(), "--root is empty") {
+		t.Errorf("the error is %v, expected a refusal of the empty root", err)
+	}
+}
