@@ -223,7 +223,7 @@ func TestNodeWithEarlierKeyBackupRecoversInLaterCollection(t *testing.T) {
 		}
 	}
 	// A survivor has never voted in the collection, and need not recover.
-	c.requireError(c.applyUpdate("restore", allOrderers[2]), "pass --after-loss")
+	c.requireError(c.applyUpdate("restore", allOrderers[2]), `run "cordon node apply --after-loss"`)
 }
 
 func TestRestoreOfClosedSourceNeedsAnAcceptedLoss(t *testing.T) {

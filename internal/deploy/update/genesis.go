@@ -102,7 +102,7 @@ func (w incomingWriter) checkStartsEmpty(collection *ledger.Collection, source s
 	emptyRoot, err := records.ComputeGenesisRoot(nil)
 	if err == nil && !key.IsGenesisRoot(collection, node.Cluster().Shard, emptyRoot) {
 		err = fmt.Errorf("its imported records are missing. Copy %s too or, if another executor of this cluster has "+
-			"them, pass --after-loss, and this one will fetch them", source)
+			"them, run \"cordon node apply --after-loss\" on this machine, and this one will fetch them", source)
 	}
 	return err
 }
@@ -119,7 +119,7 @@ func (w incomingWriter) copyGenesis(collection *ledger.Collection, source, desti
 	}
 	if err != nil {
 		return fmt.Errorf("%w. Copy %s again or, if another executor of this cluster has "+
-			"the records, delete it and pass --after-loss, and this one will fetch them", err, source)
+			"the records, delete it and run \"cordon node apply --after-loss\" on this machine, and this one will fetch them", err, source)
 	}
 	return nil
 }

@@ -195,7 +195,7 @@ func listNewCollections(current *wire.NodeConfig, content *envelope.Content, dat
 		if earlier.FindCollection(collection.ID) == nil && !slices.Contains(ids, uint64(collection.ID)) {
 			if !isAfterLoss {
 				return nil, fmt.Errorf("collection %q is in an earlier update; apply that one first or, "+
-					"if it is lost or refused and this node has never had the collection, pass --after-loss", collection.Name)
+					"if it is lost or refused and this node has never had the collection, run \"cordon node apply --after-loss\" on its machine", collection.Name)
 			}
 			ids = append(ids, uint64(collection.ID))
 		}
