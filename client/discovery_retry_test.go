@@ -27,6 +27,9 @@ def measure(ctx, count): return sum([len(ctx.get("n/%%d" %% index)) for index in
 def pick_keys(args): return [read("n/"), read_under("n/")]
 def pick_discover(records, args): return [read("n/%%d" %% index) for index in range(args)]
 def pick(ctx, args): return len(ctx.get("n/0"))
+def browse_keys(args): return [read("n/"), read_under("n/")]
+def browse_discover(records, args): return [read("n/0") for value in records.get_many(["n/%%d" %% index for index in range(args)])[:1]]
+def browse(ctx, args): return len(ctx.get("n/0"))
 def queue_keys(args): return [write("queue/"), write_under("queue/")]
 def queue(ctx, lots): [ctx.sorted_set("queue/").add(lot) for lot in lots]
 def take_keys(args): return [write("queue/"), write_under("queue/"), read_under("recall/"), write_under("taken/")]
@@ -166,6 +169,17 @@ func TestDiscoveryFollowsEveryEarlierOperation(t *testing.T) {
 	})
 }
 
+func TestDiscoveryFollowsEarlierPurge(t *testing.T) {
+	runLedger(t, ledger.CurrentFormat, func(t *testing.T, l *simulatedLedger) {
+		c := l.installSpreader(0, 3)
+		l.putRecord(c, "count", "3000")
+		receipt := l.requireApplied(l.openPurger(), Transaction{Collection: "a", Operations: []Operation{Purge("count"), Call("stock", "spread", nil)}})
+		if result := string(receipt.Values[len(receipt.Values)-1].Data); result != "3" || receipt.MissCount > 0 {
+			t.Errorf("the call returned %s after %d misses, expected 3 after none", result, receipt.MissCount)
+		}
+	})
+}
+
 func TestRetryReturnsItsReceiptAlthoughTheNextKeyIsDenied(t *testing.T) {
 	runLedger(t, ledger.CurrentFormat, func(_ *testing.T, l *simulatedLedger) {
 		l.requireApplied(l.installSpreader(0, 0), newStockCall("queue", []string{"own", "partner's"}))
@@ -208,6 +222,7 @@ func TestLargeListedRecordsCauseNoRefusal(t *testing.T) {
 		c := l.installSpreader(0, 0)
 		l.fillRecords(c, recordCount, ledger.MaxValueBytes)
 		l.requireApplied(c, newStockCall("pick", recordCount))
+		l.requireApplied(c, newStockCall("browse", recordCount))
 	})
 }
 

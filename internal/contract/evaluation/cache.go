@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxCachedBytes bounds what one discovery reads, apart from its prefetches. It leaves room for scans beyond the records of the transaction.
+	// maxCachedBytes bounds what the calls of one discovery read. Discovery functions also fail once the whole cache exceeds it.
 	maxCachedBytes = 4 * contract.MaxLoadedBytes
 	// A request has up to maxGetKeys. A collection gets several at once while the mean record has at most maxSmallRecordBytes.
 	maxGetKeys, maxConcurrentRequests, maxSmallRecordBytes = 256, 4, 4 << 10
@@ -43,7 +43,7 @@ type Cache struct {
 	source      script.RecordReader
 	entries     map[recordID]script.Entry
 	cachedBytes int
-	// prefetchedBytes is the part of cachedBytes that no call had asked for. usedBytes counts the records that actual runs have loaded.
+	// prefetchedBytes is the part of cachedBytes that prefetches and discovery functions have read. usedBytes counts the records that actual runs have loaded.
 	prefetchedBytes, usedBytes int
 	// isPositioned holds the collections of which the source has answered a get.
 	isPositioned map[string]bool
@@ -126,26 +126,34 @@ func (c *Cache) fetchRecords(keys []script.Key, maxBytes int) {
 	}
 }
 
+// getDiscoveryError fails a discovery function that has filled the cache. That leaves Err unset, since its call may still fit.
+func (c *Cache) getDiscoveryError() error {
+	if c.Err == nil && c.cachedBytes > maxCachedBytes {
+		return ErrTooManyBytes
+	}
+	return c.Err
+}
+
 // GetRecords implements script.RecordReader.
 func (c *Cache) GetRecords(collection string, names []string) ([]script.Entry, error) {
 	keys, entries := make([]script.Key, len(names)), make([]script.Entry, len(names))
 	for index, name := range names {
 		keys[index] = script.Key{Collection: collection, Name: name}
 	}
-	c.fetchRecords(keys, noByteLimit)
+	c.fetchRecords(keys, maxCachedBytes)
 	for index, name := range names {
 		entries[index] = c.entries[recordID{collection, name}]
 	}
-	return entries, c.Err
+	return entries, c.getDiscoveryError()
 }
 
 // ScanRecords implements script.RecordReader.
 func (c *Cache) ScanRecords(collection, prefix string, limit int) (entries []script.Entry, err error) {
-	if c.Err == nil {
+	if c.getDiscoveryError() == nil {
 		entries, err = c.source.ScanRecords(collection, prefix, max(limit, min(limit*c.WideningFactor, ledger.MaxKeysPerTransaction/4)))
-		c.addEntries(collection, entries, err, false)
+		c.addEntries(collection, entries, err, true)
 	}
-	return entries, c.Err
+	return entries, c.getDiscoveryError()
 }
 
 // LoadRecords returns the records of keys. That of a message is absent.

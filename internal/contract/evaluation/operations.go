@@ -12,9 +12,9 @@ import (
 func (c *Cache) ApplyOperations(operations []*wire.Operation, getName func(ledger.CollectionID) string) {
 	writing := &wire.Transaction{IdempotencyKey: []byte("discovery")}
 	for _, operation := range operations {
-		if deletion := operation.GetDelete(); deletion != nil {
+		if purge := contract.DecodePurge(operation.GetDelete()); purge != nil {
 			// A purge has the same effect on the call as a plain delete.
-			operation = &wire.Operation{Kind: &wire.Operation_Delete{Delete: &wire.Delete{Key: deletion.Key}}}
+			operation = &wire.Operation{Kind: &wire.Operation_Delete{Delete: &wire.Delete{Key: purge.Key}}}
 		}
 		if operation.GetPut() != nil || operation.GetDelete() != nil || !c.IsLazy && operation.GetGet() == nil && operation.GetRequire() == nil {
 			writing.Operations = append(writing.Operations, operation)

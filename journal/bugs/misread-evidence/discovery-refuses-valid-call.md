@@ -11,4 +11,7 @@ A call also got that refusal if its discovery function listed over 64 MiB of spa
 
 **Cost.** Such a transaction takes two attempts. Reading those records in the first would cost a round trip in every transaction that combines an `add` with a call.
 
-**Tests.** `TestDiscoveryFollowsEveryEarlierOperation` and `TestLargeListedRecordsCauseNoRefusal`.
+**A second review** found two more cases. The fix had converted a purge to a delete of the empty key, so every transaction with a purge before such a call stayed `unknown`.
+And a discovery function that itself read over 64 MiB still caused the final refusal. It now fails instead, and the client runs the call.
+
+**Tests.** `TestDiscoveryFollowsEveryEarlierOperation`, `TestDiscoveryFollowsEarlierPurge` and `TestLargeListedRecordsCauseNoRefusal`.
