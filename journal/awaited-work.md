@@ -43,6 +43,19 @@ Real machines are either quiet or starved. In three runs, the median orderer los
 The firewall was 52 of the 77 ms, while a certification took 8 ms at the median and 34 in the slowest 1%. [Announced sessions](announced-sessions.md) remove up to a third of that tail, and the rest of that stage is [the delay](release-delay.md).
 The variant without any waiting event shows the limit of saving CPU time: a third of the model's latency.
 
+## Distant sites and hubs
+
+The model ran one seed of each, with announced sessions and the delays by regret. A pair is the median / p99 in ms at the first company. v0.4.0 cannot run in the model.
+
+| Workload | Private | Shared | Cores of an orderer |
+|---|---|---|---|
+| `pinegate` at 40,000 tx/s, in three sites 60 ms apart | 81 / 143 | 195 / 272 | 0.9 |
+| `national-network-45` at 12,000 tx/s, in sites 70 ms apart, with four cores for the hub's nodes | 72 / 188 | 191 / 325 | 1.5 |
+| The same at 48,000 tx/s | 152 / 335 | 267 / 464 | 1.9 |
+| That with two cores | 562 / 926 | 606 / 1,021 | 1.8 |
+
+A shared request's ordering takes about 155 ms there: a wait for the leader's previous notarization, and two rounds between sites. The hub's aims of 350 and 500 ms leave under 10% of margin in the model.
+
 ## One shard against v0.4.0
 
 `experiments/targets/run.py --stages` ran `one-shard` with steps of 7 s on a quiet 32-core machine, alternating three times. The build had announced sessions, and the delays by regret. Cells are the median run's median in ms, for v0.4.0 and then this build.
