@@ -40,6 +40,9 @@ One announcement per submission at most doubles the sessions that a client can m
 | Without announcements | 1,686; 330 and 1,698; 339 | 0.81, 0.81 | 4.9 / 26.3 and 5.4 / 35.3 | 96 / 154 and 117 / 206 |
 | With them | 1,433; 84 and 1,432; 85 | 0.73, 0.73 | 3.7 / 19.3 and 4.1 / 29.1 | 89 / 147 and 110 / 198 |
 
+On 352 machines, the maker's median executor then took 3.2 / 9.6 ms from a block's arrival to its share, against 4.0 / 14.4 in the second trial, at 424 and 403 blocks a second.
+Those are first runs on different machines, and the later build also had [queued blocks](queued-blocks.md).
+
 On a quiet 32-core machine, `one-shard` at 5,000 tx/s took 1.0 to 1.1 ms from a block's arrival to its share, and v0.4.0 1.5 to 1.7, in three alternating runs.
 
 The values of streamed sessions no longer [wait for a shared write](deferred-values.md). With that wait, the executors took 17.7 to 20.9 ms for a block at 120,000 tx/s, and without it 17.9 to 19.5.

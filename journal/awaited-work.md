@@ -56,6 +56,17 @@ The model ran one seed of each, with announced sessions and the delays by regret
 
 A shared request's ordering takes about 155 ms there: a wait for the leader's previous notarization, and two rounds between sites. The hub's aims of 350 and 500 ms leave under 10% of margin in the model.
 
+## Small collections against v0.4.0
+
+`many-collections` ran as 110 processes on five cores of a busy machine, with only 40 tx/s to its small collections, once for each version. A transaction then has a block of its own.
+The nodes used 2.42 cores, and v0.4.0's 3.04: **0.80 times as much, against an aim of 0.7.** The latency was 29 / 88 ms against 52 / 131. Ed25519 verification is still about half of an overloaded hub orderer's time.
+
+On a quiet 32-core machine, a `spread` of 10 s showed a regression at 96d7d633. The small collections had 598 / 45,935 ms, and v0.4.0's 368 / 971. A quarter of that phase's transactions drained at 20 to 30 tx/s.
+
+Our first guesses were the readback and the block intervals. The cause was [the partners' debts](release-margin.md). Every shared collection of a small partner includes the hub, so all that its filters spend is one debt, and they hold those collections at half of the bucket.
+An overload on five cores reproduced it: the partners' balances stayed near 500 bits, and their firewall took 9 s at the median after the load had ended. Without debts, the small collections had 990 / 2,582 ms and drained at once.
+The filters spent 20 to 60 bit/s in both runs, so a longer overload also emptied the buckets without debts.
+
 ## One shard against v0.4.0
 
 `experiments/targets/run.py --stages` ran `one-shard` with steps of 7 s on a quiet 32-core machine, alternating three times. The build had announced sessions, and the delays by regret. Cells are the median run's median in ms, for v0.4.0 and then this build.

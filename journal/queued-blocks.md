@@ -28,13 +28,13 @@ A needed executor therefore completes one block per job. One that lags behind it
 
 ### Before the fault
 
-A starved executor that is not needed yet lags, and that backlog must drain after the fault. These runs had `-slow-cost 2`, 4 s of each phase, and [intervals that follow a collection's backlog](slow-survivors.md). Cells are of two seeds.
+A starved executor that is not needed yet lags, and that backlog must drain after the fault. These runs had `-slow-cost 2`, 4 s of each phase, and [intervals that follow a collection's backlog](collection-intervals.md). Cells are of two seeds.
 
 | Option | Its writes/s before the fault | Private transactions after it, median / p99 ms | Decision |
 |---|---|---|---|
 | With the delays by regret | 807; 817 | 1,621 / 2,547; 634 / 861 | |
 | **No values for a sibling that has stored their block** | 642; 714 | 825 / 1,253; 548 / 757 | Kept |
-| That, with the later [delay policy](release-delay.md) | 639; 671 | 489 / 1,410; 412 / 833 | |
+| That, with the later [delay policy](release-margin.md) | 639; 671 | 489 / 1,410; 412 / 833 | |
 | Also, a backlog of under 4 ms of work is copied only after 600 ms | 609; 676 | 649 / 1,686; 372 / 664 | Rejected. It halved the requests for copies, but the lag stayed at 320 to 360 ms at the p99 |
 
 In the third row, the p99 of each second fell from 1,526 to 522 ms within 4 s in the first seed, and stayed between 509 and 957 in the second.
