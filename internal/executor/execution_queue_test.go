@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/node"
+	"pinegate.example/cordon/internal/wire"
 )
 
 // starvedEnv starts each job of a pipeline late, as a machine without spare CPU time does.
@@ -43,6 +44,25 @@ func TestQueuedBlocksShareTheJobsOfAStarvedShard(t *testing.T) {
 		if height := w.getStatus(id, "all").Height; height != blockCount {
 			t.Errorf("%s has stored %d blocks in the time of %d jobs, expected all", id, height, jobCount)
 		}
+	}
+	w.checkAgainstModel()
+}
+
+// An executor that requests values early gets those of a block's first plan, which still includes the revoked clients.
+func TestQueuedBlockUsesNoValuesOfItsFirstPlanAfterARevocation(t *testing.T) {
+	const blockCount = 8
+	w := newWorld(t, getFixture(), 1, maker)
+	w.commitBlock(w.all, w.all.newRevocation(maker, maker, w.clientKeys[maker]))
+	w.network.RunFor(time.Second)
+	for _, receiver := range w.executors {
+		for _, sender := range w.executors {
+			for offset := range uint64(blockCount) {
+				w.findPipeline(receiver, w.all).exchange.HandleValues(sender, &wire.SliceValues{Height: 2 + offset, Values: []byte{0xff}})
+			}
+		}
+	}
+	for range blockCount {
+		w.commitBlock(w.all, w.all.drawRequests(60, w.network.GetRandom().IntN)...)
 	}
 	w.checkAgainstModel()
 }

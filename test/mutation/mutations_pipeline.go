@@ -7,6 +7,7 @@ func init() {
 		{"Unstored writes: the last block wins", executor + "apply/write_list.go", "slices.Backward(", "slices.All("},
 		{"Unstored writes: a deletion", executor + "apply/write_list.go", "Exists: !write.Deleted", "Exists: true"},
 		disable("Releases: leave in order", executor+"storage_queue.go", "p.outbox.GetLastSequence() < run.parentSequence"),
+		disable("Queued blocks: values of the same plan", executor+"execution_queue.go", "run.Block.Cross.IsReplanned"),
 		{"Releases: a retry waits for its stored vector", executor + "storage_queue.go", "!run.readsEarlierBlocks", "true"},
 		{"Releases: only stored ones are reloaded", executor + "release/outbox.go", "o.lastStored+1) }", "1<<62) }"},
 		{"Exchange: a request's keys are charged", executor + "exchange/server.go", "keyCount*keyCostBytes", "keyCount"},
