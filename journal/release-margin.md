@@ -30,7 +30,7 @@ Cells are the firewall stage's median / p99 in ms, as the mean of four seeds. *B
 | distributor-c, held out | 14 / 56 | 75 | 81 / 95; 71 / 96 | 100 / 109; **81 / 96** |
 | hospital-b, held out | 8 / 25 | 56 | 55 / 76; 44 / 67 | 69 / 93; **61 / 93** |
 
-**The aim of 28 ms at the median is met in one company, and the best constant delays meet it in only two.** A miss costs about 10 bits, nearly all for saying which release it was, so the code has no slack on these machines.
+**In the replay, the aim of 28 ms at the median is met in one company, and the best constant delays meet it in only two.** A miss costs about 10 bits, nearly all for saying which release it was, so the code has no slack on these machines.
 A budget of twice the size would save 1 to 4 ms in the five quiet companies. The stage is row 1's p99.6, plus 8 to 11 ms for two hops, row 0's pairing, their own tail and the rounding.
 
 | Case | Before | Now |
@@ -42,6 +42,9 @@ A budget of twice the size would save 1 to 4 ms in the five quiet companies. The
 | **Worse:** Pareto model from 400 bits, seconds 60 to 360, eight seeds: healthy; nodes killed and a slow executor; stalls of 350 ms | 52 / 86; 143 / 477; 74 / 356 | 50 / 112; 150 / 660; 84 / 433 |
 
 With heavy tails the balance settles at 350 to 550 bits, about 150 lower than before, and three stalls in a row sometimes raise a delay to twice their length for a few seconds.
+
+In one run on 352 machines at 40,000 tx/s, the stage took 28 / 35 ms, against 52 at the median before. The median delays were 13 and 21 ms, and the filters spent 4.4 and 2.8 bit/s.
+Those certifications were faster too, at 5 / 11 ms, so the gain is not this policy's alone.
 
 One shard ran on an idle 32-core virtual machine in steps of 7 s, alternating with v0.4.0 three times. Cells are a transaction's medians in ms.
 
