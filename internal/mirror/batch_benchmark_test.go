@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"pinegate.example/cordon/client"
 	"pinegate.example/cordon/internal/mirror/postgrestest"
@@ -20,12 +19,7 @@ func BenchmarkRandomInserts(b *testing.B) {
 
 func measureRandomInserts(b *testing.B, location string) {
 	const writeCount, valueBytes = 10, 200
-	d, err := OpenDatabase(b.Context(), location)
-	for deadline := time.Now().Add(time.Minute); err != nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		d, err = OpenDatabase(b.Context(), location)
-	}
-	require.NoError(b, err)
-	defer d.Close()
+	d := openOnceStarted(b, location)
 	b.ResetTimer()
 	require.Value(d.connections.Exec("INSERT INTO cordon_progress VALUES ('maker', '', 0, NULL)"))
 	source, random := Source{Query: client.Query{Collection: "maker"}}, rand.NewChaCha8([32]byte{})

@@ -14,10 +14,13 @@ import (
 	"pinegate.example/cordon/internal/wire"
 )
 
+var smallLimits = records.Limits{MemtableBytes: 256 << 10, TableCacheBytes: 1 << 20, VersionCacheBytes: 1 << 20}
+
 // newLedgerWithGenesis has small memtables, so that the removal of a base's versions from the index takes many steps.
 func newLedgerWithGenesis(t *testing.T, keyCount int) *testLedger {
 	l := newTestLedger(t, 1)
-	l.shards[0].store = records.NewStoreWithLimits(memorykv.New(), records.Limits{MemtableBytes: 256 << 10, TableCacheBytes: 1 << 20, VersionCacheBytes: 1 << 20})
+	l.shards[0].backend = memorykv.New()
+	l.shards[0].store = records.NewStoreWithLimits(l.shards[0].backend, smallLimits)
 	var genesis []records.GenesisRecord
 	for index := range keyCount {
 		genesis = append(genesis, records.GenesisRecord{Key: fmt.Appendf(nil, "job/%05d", 3*index), Value: []byte("imported")})
@@ -177,34 +180,89 @@ func (l *testLedger) holdBackBase(expiry snapshot.TombstoneExpiry) {
 	}
 }
 
-func TestScanWorkDoesNotGrowWithTombstonesOfHeldBackBases(t *testing.T) {
+// addFlushingBlocks moves the earlier writes to tables. A scan passes the tombstones of a memtable one at a time.
+func (l *testLedger) addFlushingBlocks() {
+	for range 4000 {
+		l.addBlock(transaction{writes: map[string][]byte{fmt.Sprint("other/", l.height): {1}}})
+	}
+}
+
+// holdBackTombstones writes one record among keyCount deleted ones, and returns the expiry of the third base that is held back.
+func (l *testLedger) holdBackTombstones(keyCount int) (expiry snapshot.TombstoneExpiry) {
+	for firstIndex := 0; firstIndex < keyCount; firstIndex += 1000 {
+		writes := map[string][]byte{"job/25000+": []byte("open")}
+		for index := range 1000 {
+			writes[fmt.Sprintf("job/%05d", firstIndex+index)] = nil
+		}
+		l.addBlock(transaction{writes: writes})
+	}
+	for step := range 3 {
+		expiry = expiry.AddPoint(&wire.HorizonPoint{Height: l.height, Position: l.position, LogTimeNs: int64(step)})
+		l.addFlushingBlocks()
+		l.holdBackBase(expiry)
+	}
+	return expiry
+}
+
+// checkScanWork scans the records of holdBackTombstones in both directions.
+func (l *testLedger) checkScanWork(expiry snapshot.TombstoneExpiry) error {
 	const maxMoveCount = 300
+	for _, isReversed := range []bool{false, true} {
+		scan := &wire.Query{Kind: &wire.Query_Scan{Scan: &wire.ScanQuery{Prefix: []byte("job/")}}}
+		scan.GetScan().ProtoReflect().SetUnknown(wire.Encode(&wire.ScanOrder{IsReversed: isReversed}))
+		l.shards[0].moveCount = 0
+		if page, _ := l.answerWithExpiry(scan, expiry, 2); page.RowCount != 1 {
+			return fmt.Errorf("isReversed %t: the scan returned %d rows, expected 1", isReversed, page.RowCount)
+		}
+		if moveCount := l.shards[0].moveCount; moveCount > maxMoveCount {
+			return fmt.Errorf("isReversed %t: the scan took %d moves, expected at most %d", isReversed, moveCount, maxMoveCount)
+		}
+	}
+	return nil
+}
+
+func TestScanWorkDoesNotGrowWithTombstonesOfHeldBackBases(t *testing.T) {
 	for _, keyCount := range []int{5000, 50_000} {
 		l := newLedgerWithGenesis(t, 0)
-		for firstIndex := 0; firstIndex < keyCount; firstIndex += 1000 {
-			writes := map[string][]byte{"job/25000+": []byte("open")}
-			for index := range 1000 {
-				writes[fmt.Sprintf("job/%05d", firstIndex+index)] = nil
-			}
-			l.addBlock(transaction{writes: writes})
+		if err := l.checkScanWork(l.holdBackTombstones(keyCount)); err != nil {
+			t.Errorf("%d tombstones: %v", keyCount, err)
 		}
-		var expiry snapshot.TombstoneExpiry
-		for step := range 3 {
-			expiry = expiry.AddPoint(&wire.HorizonPoint{Height: l.height, Position: l.position, LogTimeNs: int64(step)})
-			// These flush the tombstones, which a scan passes one at a time in a memtable.
-			for index := range 4000 {
-				l.addBlock(transaction{writes: map[string][]byte{fmt.Sprint("other/", step, index): {1}}})
-			}
-			l.holdBackBase(expiry)
+	}
+}
+
+// The deleted ranges are only in memory.
+func TestKnownBugScanAfterRestartPassesEachHeldBackTombstone(t *testing.T) {
+	l := newLedgerWithGenesis(t, 0)
+	expiry := l.holdBackTombstones(5000)
+	require.NoError(t, l.shards[0].store.Sync(collectionID))
+	l.shards[0].store = records.NewStoreWithLimits(l.shards[0].backend, smallLimits)
+	require.ExpectFailure(t, l.checkScanWork(expiry), "moves")
+	l.holdBackBase(expiry)
+	require.NoError(t, l.checkScanWork(expiry))
+}
+
+// The versions of a fetched base pass no memtable, so they split no range.
+func TestDeletedRangesHideNoRecordOfFetchedBase(t *testing.T) {
+	peer, subject := newLedgerWithGenesis(t, 0), newLedgerWithGenesis(t, 0)
+	subject.holdBackTombstones(5000)
+	expiry := peer.holdBackTombstones(5000)
+	peer.addBlock(transaction{writes: map[string][]byte{"job/03000": {1}}})
+	expiry = expiry.AddPoint(&wire.HorizonPoint{Height: peer.height, Position: peer.position})
+	base, source := peer.computeBase(expiry), peer.shards[0].store
+	receiver := require.Value(subject.shards[0].store.NewSnapshotReceiver(collectionID, base, require.Value(source.GetSnapshotChunkList(collectionID, base.Height))))
+	for _, index := range receiver.ListMissingChunks() {
+		reader := require.Value(source.NewSnapshotChunkReader(collectionID, base.Height, index))
+		var chunk []byte
+		for err := error(nil); chunk == nil; require.NoError(t, err) {
+			chunk, _, err = reader.RunStep()
 		}
-		for _, isReversed := range []bool{false, true} {
-			scan := &wire.Query{Kind: &wire.Query_Scan{Scan: &wire.ScanQuery{Prefix: []byte("job/")}}}
-			scan.GetScan().ProtoReflect().SetUnknown(wire.Encode(&wire.ScanOrder{IsReversed: isReversed}))
-			l.shards[0].moveCount = 0
-			if page, _ := l.answerWithExpiry(scan, expiry, 2); page.RowCount != 1 || l.shards[0].moveCount > maxMoveCount {
-				t.Errorf("%d tombstones, isReversed %t: %d rows took %d moves, expected 1 row and at most %d moves", keyCount, isReversed, page.RowCount, l.shards[0].moveCount, maxMoveCount)
-			}
-		}
+		require.NoError(t, receiver.AddChunk(index, bytes.Clone(chunk)))
+	}
+	require.NoError(t, receiver.Install(nil, nil))
+	subject.height, subject.position = peer.height, peer.position
+	scan := &wire.Query{Kind: &wire.Query_Scan{Scan: &wire.ScanQuery{Prefix: []byte("job/")}}}
+	if page, _ := subject.answerWithExpiry(scan, expiry, 2); page.RowCount != 2 {
+		t.Errorf("the scan returned %d rows, expected 2", page.RowCount)
 	}
 }
 

@@ -22,6 +22,8 @@ type testShard struct {
 	store     *records.Store
 	blocks    map[uint64]query.BlockChanges
 	moveCount int
+	// backend is that of store, if newLedgerWithGenesis has created it.
+	backend *memorykv.Store
 }
 
 type countingIterator struct {

@@ -13,6 +13,7 @@ func init() {
 		{"Tombstones: a read waits if the base omits too many", "internal/storage/records/expired_tombstones.go", "> expiry.GetPosition()", "> expiry.GetPosition() && false"},
 		{"Tombstones: a flush splits the deleted ranges", "internal/storage/records/runs.go", "deleted = c.removeFromDeletedRanges(b.memtable)", "c.removeFromDeletedRanges(b.memtable)"},
 		{"Tombstones: a deleted range ends at a memtable's key", "internal/storage/records/deleted_ranges.go", "; isMemtable {", "; isMemtable && false {"},
+		{"Tombstones: a later base ends the deleted ranges", "internal/storage/records/deleted_ranges.go", "!v.view.canHaveDeletedRanges(d.expiry)", "false"},
 		{"Tombstones: an earlier expiry has no deleted ranges", "internal/storage/records/deleted_ranges.go", "!includesExpiry(expiry, d.expiry)", "false"},
 		{"Tombstones: an export omits the expired ones", "internal/executor/export/export.go", "records.IsDeletionDigest(record) &&", "false &&"},
 		disable("Expiry: a skipped run may hide a version", "internal/storage/records/expiry.go", "values[index].Exists"),

@@ -19,10 +19,11 @@ import (
 func TestWaitForSnapshotDoesNotGrowWithItsCost(t *testing.T) {
 	const blockCost, stepCost = 1 << 20, 1 << 20
 	for _, snapshotCost := range []uint64{1 << 30, 100 << 30} {
-		for startLogCost, slope := range map[uint64]uint64{0: minScanFactor, snapshotCost / 4: 2 * minScanFactor} {
+		for startLogCost, slope := range map[uint64]uint64{0: 3, snapshotCost / 4: 6} {
 			schedule := &wire.SnapshotSchedule{Pending: &wire.Snapshot{Height: 1}, DueLogCost: snapshotCost / snapshot.ScanFactor}
 			pace, maxWaitCost := snapshotPace{height: 1, startLogCost: startLogCost}, uint64(0)
-			for logCost := startLogCost; logCost <= schedule.DueLogCost; logCost += blockCost {
+			// The last third is the reserve for a restart.
+			for logCost := startLogCost; logCost <= startLogCost+(schedule.DueLogCost-startLogCost)*2/3+blockCost; logCost += blockCost {
 				previousProgress := pace.progress
 				for pace.isOverdue(schedule, logCost) {
 					pace.progress += stepCost
@@ -30,7 +31,7 @@ func TestWaitForSnapshotDoesNotGrowWithItsCost(t *testing.T) {
 				maxWaitCost = max(maxWaitCost, pace.progress-previousProgress)
 			}
 			if remainingCost := snapshotCost - pace.progress; maxWaitCost > slope*blockCost+stepCost || remainingCost > maxDeficitCost {
-				t.Errorf("snapshot of cost %d from log cost %d: a block waited for %d, and the checkpoint for %d", snapshotCost, startLogCost, maxWaitCost, remainingCost)
+				t.Errorf("snapshot of cost %d from log cost %d: a block waited for %d, and %d remained after two thirds", snapshotCost, startLogCost, maxWaitCost, remainingCost)
 			}
 		}
 	}

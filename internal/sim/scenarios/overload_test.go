@@ -84,26 +84,42 @@ func TestBurstOfLargeValuesIsNotLimitedByBlockInterval(t *testing.T) {
 	})
 }
 
+// checkBacklogEndsNoTerm fills the outboxes of four shards, whose writes must then wait for over minLatency.
+func (s *scenario) checkBacklogEndsNoTerm(collection *ledger.Collection, minLatency time.Duration) {
+	term, load := s.getTip(collection).Term, s.newLargeValueLoad(collection)
+	load.sendPuts(outboxPutCount, 4000)
+	load.sendPuts(400, 400)
+	load.awaitAnswers()
+	s.requireTrue(load.maxLatency > minLatency, "the load caused no backlog of %v", minLatency)
+	s.requireTerm(collection, term)
+}
+
 // With a round trip of 80 ms between the voters, the leader needs seconds for the 35 blocks that the origins admit in format 4.
-// The blocks of later formats hold four times as much.
 func TestBacklogOfFullBlocksCausesNoLeaderChange(t *testing.T) {
 	require.SkipIfShort(t)
-	runInBothFormats(t, newSpeedTopology(4, "a"), func(s *scenario) {
+	topology := newSpeedTopology(4, "a")
+	topology.Format = ledger.Format4
+	runSeed(t, 0, topology, func(s *scenario) {
 		collection := s.FindCollection("a")
 		s.startOnVirtualMachines()
 		s.delayLinks(40*time.Millisecond, func(from, to ledger.NodeID) bool {
 			return from.Role() == ledger.RoleOrderer && to.Role() == ledger.RoleOrderer
 		})
 		s.runDenseLoad(collection, 3*time.Second)
-		term, load := s.getTip(collection).Term, s.newLargeValueLoad(collection)
-		load.sendPuts(outboxPutCount, 4000)
-		load.sendPuts(400, 400)
-		load.awaitAnswers()
-		minLatency := 3 * time.Second
-		if s.getTip(collection).GetRules().CountsPerShard {
-			minLatency /= 4
-		}
-		s.requireTrue(load.maxLatency > minLatency, "the load caused no backlog of %v", minLatency)
-		s.requireTerm(collection, term)
+		s.checkBacklogEndsNoTerm(collection, 3*time.Second)
+	})
+}
+
+// Blocks of format 5 hold four times as much. Their backlog outlasts only a leader timeout that has not adapted to a round trip of 160 ms.
+func TestBacklogOfFullShardSectionsCausesNoLeaderChange(t *testing.T) {
+	require.SkipIfShort(t)
+	runSeed(t, 0, newSpeedTopology(4, "a"), func(s *scenario) {
+		collection := s.FindCollection("a")
+		s.startOnVirtualMachines()
+		s.delayLinks(80*time.Millisecond, func(from, to ledger.NodeID) bool {
+			return from.Role() == ledger.RoleOrderer && to.Role() == ledger.RoleOrderer && from.Cluster() == collection.Committee[0]
+		})
+		s.awaitReceipt(s.submitAdd(1, collection, 0))
+		s.checkBacklogEndsNoTerm(collection, 1500*time.Millisecond)
 	})
 }
