@@ -182,3 +182,26 @@ Five runs on successive commits, with 20,711 applied transactions, had no violat
 Two began with v0.4.0, and upgraded the nodes while its clients kept running.
 
 `TestApplicationsUnderRandomFaults` fails with its default seeds if a file's put or a load ignores its idempotency key, or if an evaluation ignores its position.
+
+## Cross-shard certificates, the lanes' backlog, deleted ranges and large mirror batches
+
+This model-written review covers these mechanisms as they first landed. Its model wrote none of them, but wrote the fixes below. It found no loss and no wrong answer.
+Unless a row names a test, its runs used one seed and were not kept.
+
+| Argument | Verdict | Checked | Not checked |
+|---|---|---|---|
+| [Lanes](../docs/internals/lanes.md#safety-argument), with the backlog's fetch and the notices about relays | **Safety holds** | By reading: a batch of the backlog passes the same sync, exemption and report as a relayed one. Its report counts only under the three conditions, and only once the parent is linked. A report cannot name the cross section. Notices and relay numbers only choose a route. 19 simulated catch-ups over 25 MiB ended, with moved seats, a removal, a replaced orderer, a retention, a restore, a power loss, emptied disks, clock errors of an hour, format 4, and lying orderers | A backlog of more than a batch's lifetime, or beyond the partners' retention |
+| The clients' record beside faulty lanes | **No violation** | `TestPromisesHoldUnderFaults` on real processes, seed 41: 19,696 calls and 4,476 queries, while an orderer of each cluster was killed, paused, emptied, or lied about lanes and availability, and seats moved | Pauses stood for cut links. That load is too light for a delegated backlog |
+| [Cross-shard certificates](../docs/internals/batches.md#cross-shard-batches) | **Safety holds.** Liveness did not | By reading: the origin is never exempt, so 2f+1 votes include an honest check. A postponed batch counts as verified only with a complete certificate, and a voter still checks everything but the signatures and the batch's reservation. Simulated bursts with a faulty leader and origin of each variant, and with an origin that forges a signature: no forgery was delivered. The 12 events of `TestLatencyRecoversAfterEachEvent` in both formats | f above 1 |
+| Limits per shard, also of staged values | **Holds,** by reading | Each use of a block's limits: a cluster's deliveries, bundles and load lists keep their sizes, and a proposal's bodies stay within 4 MiB. No client parses a header | An audit of a block of 16 MiB |
+| The compact staged form | **Holds** | By reading: its digest binds the shard count, the lengths and the values. Before format 5 it is malformed before anything uses it. The guard against staging purged values again is unchanged. The rolling upgrade from v0.4.0 passed on real processes with staged transactions added to its load | |
+| [Deleted ranges](deleted-keys.md) | **Holds** | By reading: each version enters the tables through a memtable or a base, and a tombstone that is not sampled stays so. The differential test under 40 further seeds, half of them beside a concurrent maintenance, and two under the race detector. `TestDeletedRangesHideNoRecordOfFetchedBase` | A fetched snapshot that is no base was only read. A restore restarts the executor, which drops the ranges |
+| A mirror's large batches | **Holds** | `TestLargeBatchIsAppliedWholeOrNotAtAll`: purges, deletes, binary values and a failure in the middle, in both databases | A kill during a batch of 128 MiB |
+| The snapshot's reserve, and tables without value blocks | **Holds,** by reading | Neither changes a result. v0.4.0 opened the new tables in that upgrade's rollback | A restart during a real snapshot |
+
+| Finding | Evidence | Now |
+|---|---|---|
+| A leader awaited the certificate of a batch that the voters had forwarded and timed it on. One faulty origin could so end an honest leader's term | Within 4 s in format 5, and never in format 4 | Fixed: `TestOriginThatWithholdsCrossBatchesEndsNoTerm` |
+| A voter with a certificate timed the leader on a cross-shard batch of any size, although the leader may have to verify it | A batch of 129 KiB, against a limit of 64 | Fixed: `TestLeaderIsNotTimedOnLargeCertifiedCrossBatch` |
+| A voter kept every complete certificate, since the signers' quotas bound those. They do not bound cross-shard ones, so a faulty origin and a faulty voter could fill the memory of an idle collection | By reading. The test shows one kept certificate | Fixed: `TestVoterKeepsNoForwardedCrossCertificate` |
+| A faulty origin can delay blocks through f+1 relays of the leader's company. The leader then distrusts none of them, so a faulty relay there can keep inventing batches of that origin's cluster | By reading only | A suspicion. It would cost each block the wait for a fetch |

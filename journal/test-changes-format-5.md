@@ -180,6 +180,22 @@ A model that wrote none of these changes read the difference of every existing t
 | `TestPushedUpdatesUnderLoad` | No `fleet states` after a filter's replacement | Stricter: the push alone must yield 11 states |
 | `TestReplacementIsOpenUntilTheNewOrdererHasBeenReady`, `TestNextRecoveryKeyAloneOpensRotatedDirectory`, the fixtures of the scenarios and the promises | A further assertion, or extracted helpers | As strict, or stricter |
 
+## Limits per shard, relays, snapshots and mirrors
+
+A second model that wrote none of these changes read them, and planted a fault where a row says so. None hid a regression.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestBacklogOfFullBlocksCausesNoLeaderChange` | In format 5, a backlog of 0.75 s | **Restored.** Without the extension of timeouts, only its run in format 4 failed. It now runs only in that format, and `TestBacklogOfFullShardSectionsCausesNoLeaderChange` fails for that fault in format 5 |
+| `TestWaitForSnapshotDoesNotGrowWithItsCost` | Three times a block's cost instead of two, from the product's constant | **Looser by necessity:** twice the cost ends exactly at the checkpoint, and leaves no reserve. The bounds are literals now, and the test requires the end after two thirds |
+| `TestCompactionBufferDoesNotGrowWithLogHeight` | An expected failure became an assertion | Same limit |
+| `TestCheckBackupFindsChangedByteInOlderVersion` | It writes the tables of v0.4.0 | As strict: only those have value blocks |
+| `TestErasureKeepsItsTemporaryFileBesideTheDatabase` | It runs the real erasure | Stricter |
+| `TestStagedTransactionsMatchSerialExecution`, `TestStagedTransactionNeedsExactlyItsValues` | Either staged form at random; both forms | Same assertions. The first draws the earlier form half as often |
+| The scenarios of limited bandwidth | They run in both formats | Stricter |
+| `TestScanWorkDoesNotGrowWithTombstonesOfHeldBackBases`, `BenchmarkRandomInserts` | This reviewer moved their setup to helpers | Same limits |
+| The routers' tests, the list of sizing constants, the fixtures of queries and of the mempool, `workloads/large-state-inserts.json` | New parameters; `SkipKey` counts as a move; a load of 460 s instead of 420 | As strict, or stricter |
+
 ## Not reviewed
 
 The rewritten tests of the timing channel's model, of transfers between closed collections, and of encrypted updates. The narrower mutation of contract queries was not run.
