@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -78,7 +77,7 @@ func checkLargeBatches(t *testing.T, location string) {
 					}
 				}
 			case kind < 10:
-			case strings.Trim(data, "\x00\xff") != data:
+			case data == "\x00" || data == "\xff":
 				record.Exists, record.Data, version.binary = true, []byte(data), sql.NullString{String: data, Valid: true}
 			default:
 				record.Exists, record.Data, version.text = true, []byte(data), sql.NullString{String: data, Valid: true}
