@@ -194,6 +194,7 @@ Unless a row names a test, its runs used one seed and were not kept.
 | The clients' record beside faulty lanes | **No violation** | `TestPromisesHoldUnderFaults` on real processes, seed 41: 19,696 calls and 4,476 queries, while an orderer of each cluster was killed, paused, emptied, or lied about lanes and availability, and seats moved | Pauses stood for cut links. That load is too light for a delegated backlog |
 | [Cross-shard certificates](../docs/internals/batches.md#cross-shard-batches) | **Safety holds.** Liveness did not | By reading: the origin is never exempt, so 2f+1 votes include an honest check. A postponed batch counts as verified only with a complete certificate, and a voter still checks everything but the signatures and the batch's reservation. Simulated bursts with a faulty leader and origin of each variant, and with an origin that forges a signature: no forgery was delivered. The 12 events of `TestLatencyRecoversAfterEachEvent` in both formats | f above 1 |
 | Limits per shard, also of staged values | **Holds,** by reading | Each use of a block's limits: a cluster's deliveries, bundles and load lists keep their sizes, and a proposal's bodies stay within 4 MiB. No client parses a header | An audit of a block of 16 MiB |
+| Blocks of 96 ms during a shard's backlog | **Holds,** by reading | It changes only when a private collection's leader proposes. Voters allow for that wait from an age that is 96 ms lower | No run. A voter that has just restarted knows no backlog |
 | The compact staged form | **Holds** | By reading: its digest binds the shard count, the lengths and the values. Before format 5 it is malformed before anything uses it. The guard against staging purged values again is unchanged. The rolling upgrade from v0.4.0 passed on real processes with staged transactions added to its load | |
 | [Deleted ranges](deleted-keys.md) | **Holds** | By reading: each version enters the tables through a memtable or a base, and a tombstone that is not sampled stays so. The differential test under 40 further seeds, half of them beside a concurrent maintenance, and two under the race detector. `TestDeletedRangesHideNoRecordOfFetchedBase` | A fetched snapshot that is no base was only read. A restore restarts the executor, which drops the ranges |
 | A mirror's large batches | **Holds** | `TestLargeBatchIsAppliedWholeOrNotAtAll`: purges, deletes, binary values and a failure in the middle, in both databases | A kill during a batch of 128 MiB |
