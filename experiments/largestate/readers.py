@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Measures a feed, an export and a mirror behind a round trip, beside inserts on one shard, and the writers' latency."""
-import argparse, glob, json, os, queue, shutil, signal, socket, sqlite3, subprocess, sys, threading, time, urllib.request
+import argparse, glob, json, os, queue, re, shutil, signal, socket, sqlite3, subprocess, sys, threading, time, urllib.request
 
 KEY_COUNT, WARMUP_S = 10, 4
 # The preloaded records suffice for a scan of this many a second.
@@ -126,6 +126,21 @@ def stop_processes(processes):
         process.wait()
 
 
+def take_stage_latencies():
+    """Returns each stage's latencies since the previous call, at the node with the median mean of those with the most samples."""
+    by_stage = {}
+    for path in glob.glob(f"{node_directory}/nodes/*/admin.sock"):
+        answer = subprocess.run(["curl", "-sX", "POST", "--unix-socket", "admin.sock", "http://node/latency"], cwd=os.path.dirname(path), capture_output=True, check=True)
+        row_name = "".join(re.findall(r"row(\d)", os.path.basename(os.path.dirname(path))))
+        for stage, latency in json.loads(answer.stdout).items():
+            by_stage.setdefault(stage + row_name, []).append(latency)
+    for stage, latencies in by_stage.items():
+        max_count = max(latency["count"] for latency in latencies)
+        latencies = sorted((latency for latency in latencies if 2 * latency["count"] >= max_count), key=lambda latency: latency["mean_ms"])
+        by_stage[stage] = latencies[len(latencies) // 2]
+    return {stage: latency for stage, latency in sorted(by_stage.items()) if latency["count"] > 0}
+
+
 def measure_reader(reader):
     os.makedirs(directory)
     record_count = MAX_SCAN_RATE * options.duration_s if reader in ("scan", "export", "mirror-snapshot") else 1
@@ -144,15 +159,19 @@ def measure_reader(reader):
         time.sleep(0.1)  # The balances precede the documents.
     writer = subprocess.Popen([*node_command, "bench", "run", *flags, "--history", f"{node_directory}/history.zst"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
     time.sleep(WARMUP_S + 1)
+    take_stage_latencies()
     first_count = count_records()
     time.sleep(options.duration_s - 1)
     rate = (count_records() - first_count) / (options.duration_s - 1)
+    stage_latencies = take_stage_latencies() if options.stages else {}
     latencies = [line for line in writer.communicate()[0].splitlines() if "local latency" in line][1].split()
     stop_processes(processes)
     run_command("dev", "down", *flags[2:])
     shutil.rmtree(node_directory)
     shutil.rmtree(directory)
     print(f"{reader}: {rate:.0f} records/s; writers' p50 {latencies[3]} ms, p99 {latencies[4]} ms", flush=True)
+    for stage, latency in stage_latencies.items():
+        print(f"  {stage} {latency['count']} {latency['p50_ms']:.1f} {latency['p99_ms']:.1f}", flush=True)
 
 
 threading.excepthook = lambda _: None  # A proxy's connections end with their reader.
@@ -167,6 +186,7 @@ if __name__ == "__main__":
     parser.add_argument("--write-rate", type=int, default=30000)
     parser.add_argument("--duration-s", type=int, default=45)
     parser.add_argument("--faults", type=int, default=1, help="f, g and h")
+    parser.add_argument("--stages", action="store_true", help="also print each stage's sample count, p50 and p99 in ms")
     parser.add_argument("--print-workload", action="store_true", help="print a workload for trial.py, in which each READER:SECONDS alternates with none")
     options = parser.parse_args()
     if options.print_workload:
