@@ -99,9 +99,41 @@ Runs of 42 s without and with a reader alternated.
 | Scan | 39,900 to 46,500 | 149, 42, 41 | 119, 85, 88 |
 
 A mirror's count lacks its uncommitted batch. The first pair had a busy host. **The other two miss the aim, with ratios of 1.5 to 2.2.** The median rose as much as the p99, from 32 to between 56 and 69 ms.
-We suspect the filters' delay, which follows the slowest blocks, and the shared cores. No run has separated the two, and these runs precede the filters' current policy.
+These runs precede the filters' current policy.
 
 On four cores of a busy machine with f=g=h=0, single runs of 20 s gave 31,800 records a second for a following PostgreSQL mirror, 51,800 for an export and 55,900 for a scan.
+
+## Where the writers' extra time goes
+
+**A block with a page takes longer at the executor, and the filters' delay then holds every block as long as the slowest of those.** A quarter of the blocks carry a page of the feed.
+
+`readers.py none watch --stages --faults 0 --duration-s 10` ran the nodes, the writers and the reader on three cores of a shared Xeon virtual machine with a load of 25 to 80.
+The four settings alternated, three times. Figures are in ms, and every feed read 29,700 to 30,000 records a second.
+
+| | No reader | Feed | Feed, without the sort | Also pages of 64 KiB |
+|---|---|---|---|---|
+| Writers, p50 | 13.8, 13.4, 14.3 | 22.9, 25.5, 32.4 | 24.7, 21.2, 22.6 | 22.0, 20.1, 24.0 |
+| Writers, p99 | 26.5, 22.4, 36.6 | 36.9, 42.6, 56.0 | 47.3, 33.3, 42.6 | 37.9, 41.4, 52.0 |
+| Batching plus ordering, p50 | 5.2, 5.2, 5.1 | 5.7, 6.2, 6.8 | 6.2, 5.8, 5.7 | 6.2, 6.4, 6.3 |
+| `executor/signing` of a block with a page, p50 | | 3.0, 3.5, 4.0 | 2.1, 2.0, 2.1 | 1.0, 1.0, 1.0 |
+| `executor/total`, p99 | 2.1, 2.0, 2.7 | 10.8, 11.8, 17.4 | 13.6, 8.3, 10.7 | 8.3, 11.5, 14.2 |
+| `filter/certification`, p50 | 1.5, 1.4, 1.4 | 1.9, 2.3, 3.4 | 2.2, 1.9, 2.2 | 3.0, 3.0, 3.2 |
+| `filter/deadline`, p50 | 3.6, 3.0, 4.0 | 12.7, 14.3, 16.1 | 12.0, 10.7, 10.7 | 9.5, 8.5, 12.7 |
+| From that deadline to the replies' departure, difference of p50s | 1.9, 2.4, 1.8 | 1.8, 1.9, 5.7 | 2.5, 1.8, 2.3 | 2.7, 2.1, 2.2 |
+
+The deadline explains 9, 11 and 12 ms of the median's rise by 9, 12 and 18 ms, while the typical block is certified only 0.4 to 2 ms later. Ordering adds 1 to 2 ms.
+Pages ahead of receipts add nothing on loopback in two runs of three; a slow link was not measured.
+The executor's p99 is about three times a typical page's time. These runs cannot tell how much of that is the wait for one of the three cores.
+
+A page costs the executor about 3.3 ms of CPU time, in three profiles of 19 s: 1.6 ms to sort the memtable, 0.8 to read the blocks, and 1.0 to hash, encrypt and encode.
+
+| Option | Result |
+|---|---|
+| Keep the keys of the block summaries in a list of their own, so that a feed sorts nothing | Answering the pages of 19 s took 0.55 to 0.67 s of CPU time instead of 1.8 to 2.0. The writers' gain is within the spread of the runs, and a scan still has to sort. Not yet in the product |
+| Also a `PageWork` of 64 KiB, with four times the ranges, 2 ms apart | Nearly every block has a page, and the tail stays. It changes the pages, and so needs a format rule. Rejected |
+| Release a page apart from its block's receipts | Not built. It would take the page off the writers' path, but needs a second stream of releases with its own deadlines |
+
+The ratio of the p99s is 1.4 to 1.9 today, and 1.2 to 1.8 without the sort.
 
 ## Wrong guesses
 
