@@ -91,13 +91,14 @@ These went without a loss: the predicted fill, the surplus price, the trend, bot
 ## Partners' debts
 
 [The rule](../docs/internals/firewall.md#partners) gives one partner about half of the balance. Against a rival whose 12 or 60 collections aim at their own delays, the observer's longest wait fell from 9 to 26 s to under 40 ms.
-The first three versions failed, two of them in a model-written review:
+The first four versions failed, two of them in a model-written review:
 
 | Version | Failure | Rule now |
 |---|---|---|
 | A debt shrinks only by the refill | After an overload, an ordinary debt exceeded the balance, and held a partner for up to 43 s | Other spending shrinks it in proportion, and 64 bits are free |
 | Deadlines need half of the debt, and polls all of it | The deadlines took the refill, and a late collection waited for minutes | One threshold, and a held collection's wait becomes its delay for free |
 | Spending on a collection is a debt of all its members | A rival held the observer's own collection through one that both belong to | A collection omits the part that one non-member may have caused |
+| Every partner has a debt | In `many-collections` under CPU overload, a spoke's spending was all one debt of its hub, and its replies waited for 9 to 19 s at a balance of 500 | A partner in every shared collection has none |
 
 ## Full windows
 

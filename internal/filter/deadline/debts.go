@@ -17,18 +17,17 @@ type debtTable struct {
 	// members has the indexes of each collection's partners.
 	members [][]int
 	// debts[a][b] was spent on collections that include both partners, so debts[a][a] is the debt of a.
-	// It is empty with a single partner, which has no rival.
 	debts [][]float64
+	// hasRival is by partner, and is false if every shared collection includes it, like a spoke's hub. Its debt then holds nothing.
+	hasRival []bool
 }
 
 func newDebtTable(partners [][]ledger.CompanyID) debtTable {
 	members, partnerCount := indexPartners(partners)
-	if partnerCount < 2 {
-		return debtTable{members: make([][]int, len(partners))}
-	}
 	t := debtTable{members: members}
-	for range partnerCount {
+	for partner := range partnerCount {
 		t.debts = append(t.debts, make([]float64, partnerCount))
+		t.hasRival = append(t.hasRival, slices.ContainsFunc(members, func(each []int) bool { return len(each) > 0 && !slices.Contains(each, partner) }))
 	}
 	return t
 }
@@ -37,6 +36,9 @@ func newDebtTable(partners [][]ledger.CompanyID) debtTable {
 func (t *debtTable) getDebt(collectionIndex int) (debt float64) {
 	members := t.members[collectionIndex]
 	for _, member := range members {
+		if !t.hasRival[member] {
+			continue
+		}
 		row, omitted := t.debts[member], 0.0
 		for other := 0; row[member] > debt && other < len(row); other++ {
 			if row[other] > omitted && !slices.Contains(members, other) {

@@ -153,3 +153,13 @@ func TestDebtHoldsOnlyDebtorsCollectionsAndOnlyForSeconds(t *testing.T) {
 		}
 	}
 }
+
+// A spoke's spending is all for its hub, so a debt would halve its bucket and protect no other partner.
+func TestPartnerInEverySharedCollectionHasNoDebt(t *testing.T) {
+	const hub, other = 1, 2
+	bits, debts := newBucket(testBitsPerSecond), newDebtTable([][]ledger.CompanyID{nil, {hub}, {hub, other}})
+	bits.balance = 200
+	if debts.noteSpending(&bits, 1200, 1); debts.getDebt(1) != 0 || debts.getDebt(2) != 0 {
+		t.Errorf("the collections have the debts %v and %v, expected 0", debts.getDebt(1), debts.getDebt(2))
+	}
+}
