@@ -43,7 +43,7 @@ Two of the maker's following orderers were stalled for 52% of the time, with two
 | The interval is held for a second, as the controller now does: requests per second of a slow orderer | 211 to 334 | 58 to 94 |
 | That, and a long delay counts by an eighth instead of a quarter: p99 of the pacing at the healthy orderer | 303; 493 | 188; 200 |
 
-The product keeps the quarter from 32 active collections, since `many-collections` took much longer in three runs of a version with the eighth. The cause of that was not established.
+The product keeps the quarter from 32 active collections, where the cause is an overload instead of stalls.
 The private p99 of that case stayed between 690 and 1,080 ms in every variant.
 
 On real processes, `experiments/leaderkill` ran two companies with two shards at 2,000 tx/s on five cores, once each, and both histories passed the check.
@@ -75,6 +75,8 @@ It is not in the product, because it would also shorten the periods at 200,000 t
 - **A private period of up to 192 ms** changed nothing in three seeds with a starved executor, and raised the p99 behind a starved filter from 636 to 716 ms.
 - **Four late timers in a row instead of two** kept stalls from raising the interval, but came too late for a burst in 91 idle collections, which collapsed the hub.
 - **An availability vote that waits at most 16 ms** for further batches gained nothing in four seeds.
+- **Longer intervals for rare collections** cost more than they saved. With 202 collections on five saturated cores, almost every block changed a request, and an orderer received 6,796 of them beside 24,431 votes.
+  With the limit of 375 ms, and no message under a longer request for all collections, it received 1,344.
 - **The request had a side effect on reads.** It gave a read a second before its origin looked for a stall. Without that, a read behind a lagging executor was rejected and retried. Late releases in the dependency now grant that second.
 
 ## What remains
@@ -82,4 +84,5 @@ It is not in the product, because it would also shorten the periods at 200,000 t
 - **A backlog from before the fault.** Executors report nothing outward, so no orderer sees that one of three lags. Once it is needed, its backlog is a gap, and drains only as fast as pacing frees its time.
 - **A slow successor.** If the killed leader's successor is a saturated orderer that every quorum needs, replacing it takes a second change of leader through that orderer.
   With a sixth of a usual machine's speed, the gap was 0.9 to 1.1 s in three of four seeds.
+- Hundreds of collections with under 5 tx/s each get no interval if they overload only the executors or filters, and not the orderers.
 - Collections in format 4 get no such interval, because a voter of v0.4.0 would replace the leader that obeys it.

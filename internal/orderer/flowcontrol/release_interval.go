@@ -11,7 +11,8 @@ const (
 	maxUnloadedLatency = 80 * time.Millisecond
 	// A shorter interval than minMergedCount transactions take to arrive would delay most of them, and save few blocks.
 	minMergedCount = 2
-	// A delay that remains at maxReleaseInterval has another cause than the number of blocks, unless the collection has fewer transactions.
+	// A delay that remains at maxReleaseInterval has another cause than the number of blocks. A collection that needs a longer
+	// interval has so few blocks that the requests would cost more messages than they save.
 	maxReleaseInterval = 4 * maxPeriod
 	// ratePeriod is the time over which the collection's rate of transactions is averaged.
 	ratePeriod = time.Second
@@ -48,7 +49,7 @@ func (r *releaseInterval) updateStep(w *window, progressAt, now time.Time) step 
 	}
 	minUsefulInterval := time.Duration(minMergedCount * float64(ratePeriod) / max(r.transactionCount.getValue(now), 1))
 	// Beyond maxPeriod, most of a delay is stalls and deadlines, which fewer blocks do not shorten.
-	interval := min(delay, maxPeriod+delay/4, max(minUsefulInterval*3/2, maxReleaseInterval))
+	interval := min(delay, maxPeriod+delay/4, maxReleaseInterval)
 	if selectStep(interval).getInterval() < minUsefulInterval {
 		interval = 0
 	}

@@ -92,7 +92,7 @@ func TestIntervalFollowsLateReleasesIfItSavesBlocks(t *testing.T) {
 		"very late and small": {60, 450, 187},
 		"very late":           {10, 800, 250},
 		"seconds late":        {10, 3000, 375},
-		"very late and rare":  {200, 2000, 500},
+		"very late and rare":  {300, 4000, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b, _ := newTestBudget()
@@ -131,6 +131,18 @@ func TestOneStallOfTheReleasesCausesNoRequest(t *testing.T) {
 	load.latency = 40 * time.Millisecond
 	if runReleaseLoads(b, time.Second, load); len(env.transcripts) > 0 {
 		t.Errorf("the orderer sent %v, expected nothing", env.transcripts)
+	}
+}
+
+func TestRequestForAllCollectionsReplacesShorterOnes(t *testing.T) {
+	b, env := newTestBudget()
+	for _, index := range []int{1, 2} {
+		require.NoError(t, b.HandleInterval(ownCluster.Orderer(index), &wire.BlockInterval{Step: uint32(selectStep(time.Second)), IsMeasurement: true}))
+	}
+	load := newReleaseLoad(b, partnerCluster.Company, 10*time.Millisecond, time.Second)
+	runReleaseLoads(b, 3*time.Second, load)
+	if messages := env.transcripts[partnerCluster.Orderer(0)]; len(messages) != 1 {
+		t.Errorf("a voter got %v, expected only the request for all collections", messages)
 	}
 }
 

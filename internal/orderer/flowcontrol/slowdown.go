@@ -167,8 +167,10 @@ func (w *Slowdown) updateRequest(voters []ledger.NodeID) (isSent bool) {
 	if w.HasCollectionIntervals {
 		interval = w.interval.updateStep(&w.window, w.progressAt, now)
 	}
-	hasNewVoters := own+interval > 0 && !slices.Equal(voters, w.voters)
-	if !hasNewVoters && !w.toVoters.isOutdated(own, now) && !w.interval.toVoters.isOutdated(interval, now) {
+	hasNewVoters := w.toVoters.step+w.interval.toVoters.step > 0 && !slices.Equal(voters, w.voters)
+	// Under a longer request for all collections, each collection's messages would only add to the overload.
+	hasNewInterval := w.interval.toVoters.isOutdated(interval, now) && max(interval, w.interval.toVoters.step) > b.getRequestedStep(now)
+	if !hasNewVoters && !hasNewInterval && !w.toVoters.isOutdated(own, now) {
 		return false
 	}
 	w.requests.addRequest(b.self, own, now)
