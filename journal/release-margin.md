@@ -110,4 +110,5 @@ With checkpoints of 1 KiB, the receipts per 20 s fell from 1,600 to under 100. W
 - Two lagging collections, of which one depends on the other, still spend about 15 bit/s until the buckets are empty. Polls every 256 or 512 ms and a lagging state that lasts for 3 s did not help.
 - An executor sends 8 MiB of releases beyond those that have left. With large replies, each certification therefore arrives shortly before its deadline, whatever the delay is, and a long delay does not fall.
   If the window spans only 60 ms of blocks, near misses even raise it to 10 s, and to 6 s with the earlier policy. The ages should count from the time at which the window opened.
+- A spoke's collections are all in its hub's group, so they never raise the shared delay, and each pays for its own. With 64 sparse ones and irregular latencies, a release waits for 9 s, and for 7 with the earlier policy. A partner without a rival should form no group.
 - In a growing overload row 0 pays three times as much for each rise as row 1, which sees the latency approach its delay.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pinegate.example/cordon/internal/ledger"
+	"pinegate.example/cordon/internal/require"
 )
 
 // newRivalsDriver returns a supplier's filter. Collection 0 is shared with the observer. The other
@@ -162,4 +163,17 @@ func TestPartnerInEverySharedCollectionHasNoDebt(t *testing.T) {
 	if debts.noteSpending(&bits, 1200, 1); debts.getDebt(1) != 0 || debts.getDebt(2) != 0 {
 		t.Errorf("the collections have the debts %v and %v, expected 0", debts.getDebt(1), debts.getDebt(2))
 	}
+}
+
+// Starved executors answer in irregular times. All collections include the hub, so no one of them may raise the shared delay.
+func TestKnownBugSpokesSparseCollectionsEmptyTheBucket(t *testing.T) {
+	const collectionCount, maxLatency = 64, 500 * time.Millisecond
+	d, random := newDriver(collectionCount), rand.New(rand.NewPCG(1, 1))
+	d.Scheduler, d.interval = NewScheduler(1, 1, slices.Repeat([][]ledger.CompanyID{{1}}, collectionCount), BitsPerSecond), 2*time.Second
+	age := slices.Max(d.runFor(2*time.Minute, func(int) time.Duration { return time.Duration(random.Int64N(int64(maxLatency))) }))
+	var violation error
+	if age > 4*maxLatency {
+		violation = fmt.Errorf("a release waits for %v, and the bucket has %.0f bits", age, d.bucket.balance)
+	}
+	require.ExpectFailure(t, violation, "a release waits for")
 }
