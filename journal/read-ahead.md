@@ -129,11 +129,27 @@ A page costs the executor about 3.3 ms of CPU time, in three profiles of 19 s: 1
 
 | Option | Result |
 |---|---|
-| Keep the keys of the block summaries in a list of their own, so that a feed sorts nothing | Answering the pages of 19 s took 0.55 to 0.67 s of CPU time instead of 1.8 to 2.0. The writers' gain is within the spread of the runs, and a scan still has to sort. Not yet in the product |
+| Keep the keys of the block summaries in a list of their own, so that a feed sorts nothing | Answering the pages of 19 s took 0.55 to 0.67 s of CPU time instead of 1.8 to 2.0. On these three cores the writers' gain is within the spread of the runs, and a scan still has to sort. Not yet in the product |
 | Also a `PageWork` of 64 KiB, with four times the ranges, 2 ms apart | Nearly every block has a page, and the tail stays. It changes the pages, and so needs a format rule. Rejected |
 | Release a page apart from its block's receipts | Not built. It would take the page off the writers' path, but needs a second stream of releases with its own deadlines |
 
-The ratio of the p99s is 1.4 to 1.9 today, and 1.2 to 1.8 without the sort.
+### With idle cores
+
+The same experiment with f=g=h=1 had 28 cores of a quiet AMD EPYC virtual machine for the nodes and the writers, and four for the reader. Its files were in memory, and the two builds alternated.
+
+| ms | No reader | Feed | Feed, without the sort |
+|---|---|---|---|
+| Writers, p50 | 27.2, 24.9 | 37.9, 35.0, 34.6 | 34.3, 35.3, 35.2 |
+| Writers, p99 | 50.6, 29.7 | 44.1, 44.4, 45.6 | 41.7, 41.3, 42.7 |
+| `executor/shard_section`, p99 | 3.2, 3.1 | 5.9, 5.8, 5.4 | 6.0, 6.7, 5.5 |
+| `executor/signing` of a block with a page, p50 | | 3.1, 3.1, 3.2 | 2.0, 2.1, 2.0 |
+| `executor/total`, p99 | 3.5, 3.1 | 10.6, 10.1, 10.3 | 8.3, 9.8, 8.4 |
+| Inner row's certification, p50 | 2.7, 2.9 | 3.1, 3.1, 3.0 | 3.1, 3.0, 2.9 |
+| Inner row's deadline, p50 | 7.1, 6.4 | 17.0, 14.3, 15.1 | 13.5, 15.1, 15.1 |
+| Outer row's deadline, p50 | 13.5, 12.7 | 25.5, 22.7, 21.4 | 22.7, 21.4, 22.7 |
+
+The writers lose the same 10 ms, so a shortage of cores is not the cause. Against the better run without a reader, the p99's ratio is 1.5, and 1.4 without the sort; in the other, the deadlines had risen for a while.
+The tail of the shard section also doubles, which a page's own work does not explain. We suspect the garbage collection of the pages' buffers, and have not measured it.
 
 ## Wrong guesses
 
