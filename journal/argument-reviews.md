@@ -175,6 +175,8 @@ This model-written review covers these mechanisms as they first landed. Its mode
 | Full checkpoint windows drain the timing budget | Seed 5006220 | [Reduced, and open](bugs/overload/full-windows-drain-the-timing-budget.md) |
 | An orderer panicked if its seat moved while it read batches for a peer. v0.4.0 has the same code | Seed 5000056 | Fixed |
 | A rebuild that is slower than the bases never ends | Seed 5001565 | [Open](bugs/coupled-progress/rebuild-slower-than-bases.md) |
+| A closure after a clock error delays a rebuilt executor | Seeds 534156 and 5011519 | [Open](bugs/coupled-progress/closed-collection-delays-rebuild.md) |
+| With a retention, four companies and two shards, the simulator finds no quiescent moment | Seed 5010001. Its last 44 s have 180 blocks, about as many as the orderers' probes with tags would cause | Open, and probably a false alarm. The check should require an idle moment of each node instead of one of all |
 | The receipt verifier of v0.4.0 does not know the compact staged form, and rejects such a proof with its request | By reading | It needs an upgrade before format 5 |
 
 **Histories of real processes.** A checker outside this repository compared every reply, read and feed of two companies on 32 nodes, at h=0, with one serial history.
