@@ -69,3 +69,16 @@ Each share is the median node's, over the whole phase. *Computing* is the node's
 - **The reserve hides part of the cost of a fault.** With nodes killed and at 200,000 tx/s, the filters spent two to three times their budget. In the second run, the p99 rose from 187 to 363 within the 15 s of the fault. A longer one would be slower.
 - **T8: the executors' lockstep.** [Limits per shard](limits-per-shard.md) has the samples.
 - **One shard collapsed beyond its maximum** at c7f25b43: of 100,000 tx/s it completed 63,000 and 36,000, with gaps of 2.7 and 1.6 s. The voters probably slowed down honest origins after their window had shrunk. That is fixed, but was shown only in a model.
+
+## Many collections on one machine
+
+After the trial, `many-collections` ran with a tenth of its records and 0.4 of its duration on a 32-core virtual machine, alternating with v0.4.0. All six histories passed the check.
+
+| | v0.4.0 | 59219d0d |
+|---|---|---|
+| `before`: p99 of local, and of cross-cluster | 214, 227; 226, 242; 213, 221 | 116, 134; 132, 143; 117, 125 |
+| `spread` | 2,385, 2,649; 867, 1,403; 782, 1,367 | 681, 1,666; 975, 1,557; 1,245, 4,169 |
+| Seconds for the whole run, with its start, readback and check | 52, 45, 46 | 88, 85, 97 |
+| Seconds that the cores waited for the host | 89, 30, 32 | 107, 93, 301 |
+
+L2 is missed in both versions. **The whole run takes 40 s longer than with v0.4.0, and twice the CPU time.** The phases use equally many cores, so we suspect the readback, which was also slower on five cores.
